@@ -66,6 +66,14 @@ std::optional<ResultFile> find_partial_file(const ClusterState& state, const Att
   return file->second;
 }
 
+// Another attempt's checkpoint of the same step may have lost files. Members report the parts of their own attempt's
+// checkpoint again to a new leader, which may not know the holders yet.
+bool supersedes_part(const ClusterState& state, const CheckpointRecord& committed, const AttemptPlan& plan,
+                     const SavedPart& part) {
+  if (committed.step_index != part.step_index) return committed.step_index > part.step_index;
+  return committed.files.front().name.starts_with(plan.file_prefix) || describe_missing_files(state, committed).empty();
+}
+
 }  // namespace
 
 void close_checkpoint_step(ClusterState& state, ActiveAttempt& attempt, uint64_t step_index) {
@@ -84,7 +92,7 @@ void collect_saved_part(ClusterState& state, ActiveAttempt& attempt, ActiveRun& 
     state.jobs_with_changed_files.insert(plan.job_id);
   }
   const CheckpointRecord* committed = find_checkpoint(state, plan.job_id, plan.run_index);
-  const bool is_obsolete = committed != nullptr && committed->step_index >= part.step_index;
+  const bool is_obsolete = committed != nullptr && supersedes_part(state, *committed, plan, part);
   const bool has_timed_out = part.epoch < plan.epoch && is_steady(attempt) &&
                              state.now > attempt.epoch_started_at + kIncompleteSaveTimeoutSeconds;
   if (parts.size() < part.part_count && !is_obsolete && !has_timed_out) return;

@@ -41,10 +41,11 @@ struct WorkerStability {
 enum class StopPhase : uint8_t { kNone, kSaving, kReleased };
 
 struct PendingSaves {
-  std::set<std::pair<std::string, uint32_t>> runs;  // Job ids and run indices.
-  uint64_t write_count = 0;                         // The completed saves are durable with this many writes.
-  std::string request_id;                           // Of the last call of save_all_runs.
-  std::string failure;                              // Why a run was not saved since that call.
+  // By job id and run index: the name of the state file that has to be committed, once the run's attempt has ended.
+  std::map<std::pair<std::string, uint32_t>, std::string> runs;
+  uint64_t write_count = 0;  // The completed saves are durable with this many writes.
+  std::string request_id;    // Of the last call of save_all_runs.
+  std::string failure;       // Why a run was not saved since that call.
 };
 
 // What stalls.h knows of a job.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/state/checkpoints.h"
 #include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/simulated_cluster.h"
 
@@ -110,6 +111,48 @@ TEST(PlannedStopTest, FinishedRunsAreSavedAtOnceAndDelayTheStop) {
   EXPECT_TRUE(is_outcome_batch_due(cluster.state, active_job));
   active_job.unsaved_outcomes.clear();
   EXPECT_TRUE(stop_workers(cluster, {"w0"}, 1));
+}
+
+TEST(PlannedStopTest, ASaveFailsIfItsCheckpointIsAbandoned) {
+  SimulatedCluster cluster(3, 1, 1'000'000'000);
+  const std::string job_id = start_unsaved_job(cluster, 1);
+  const std::string member_name = cluster.get_status(job_id).workers.at(0);
+  const ActiveRun& run = cluster.state.active_jobs.at(job_id).runs.at(0);
+  cluster.workers.at(member_name).sends_files = false;
+  save_all_runs(cluster.state, "request");
+  ASSERT_TRUE(cluster.run_until([&] { return run.attempt_id == 0 && run.pending_checkpoint; }, 5));
+  cluster.kill_worker(member_name);
+  cluster.restart_worker(member_name);
+  cluster.workers.at(member_name).files.clear();
+  ASSERT_TRUE(cluster.run_until([&] { return has_completed_saves(cluster.state); }, 30));
+  ASSERT_EQ(cluster.count_events("checkpoint_abandoned"), 1);
+  EXPECT_FALSE(cluster.get_status(job_id).saved_layer);
+  EXPECT_THAT(cluster.state.pending_saves.failure, testing::HasSubstr("was abandoned"));
+}
+
+TEST(PlannedStopTest, ASaveReplacesALostCheckpointOfTheSameStep) {
+  constexpr uint64_t kStepCount = 3;
+  SimulatedCluster cluster(3, 1, 1'000'000'000);
+  SimulatedJob job{.thread_seconds = 300, .step_count = kStepCount, .save_interval_seconds = 1e9};
+  job.settings.worker_count = 1;
+  job.forecast_factor = 0;
+  const std::string job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(job_id).layer == 1; }));
+  for (const char* request_id : {"first", "second"}) {
+    // The second time, the running attempt has restored the files that this deletes.
+    for (auto& [name, worker] : cluster.workers) {
+      for (const std::string& file_name : std::exchange(worker.files, {})) worker.file_changes[file_name] = false;
+    }
+    cluster.advance_time(1);
+    save_all_runs(cluster.state, request_id);
+    ASSERT_TRUE(cluster.run_until([&] { return has_completed_saves(cluster.state); }, 5));
+    EXPECT_EQ(cluster.state.pending_saves.failure, "");
+    ASSERT_EQ(cluster.get_status(job_id).saved_layer, 1);
+    EXPECT_EQ(describe_missing_files(cluster.state, *find_checkpoint(cluster.state, job_id, 0)), "");
+    cluster.advance_time(5);
+  }
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
+  EXPECT_EQ(cluster.computed_step_count, kStepCount);
 }
 
 TEST(PlannedStopTest, ARepeatedRequestSavesOnce) {
