@@ -28,6 +28,26 @@ The check costs two requests for each confirming transaction. On three machines 
 token was 7.2-8.9 ms with it and 7.9-9.0 ms without, in four alternating runs of 300 requests each. A supervisor that hangs
 delays one confirmation by 1 s, and is then asked last.
 
+## Hard links for local clusters
+
+A local cluster lost the writes between the copy and the unlink if its coordinators died before the next `cluster up`, which
+can be days later. Such a write exists only in the moved tree, so it needs a name outside that tree before the unlink. Every copy
+reads the file `copy-sentinel`. From then on, the coordinators keep hard links to etcd's files, and to the workers' files of this
+start, in `DIRECTORY.retained-PORT` (`retained_etcd_files.cc`). A link covers the earlier writes to its file too, so the order of the
+copy does not matter. The next start or stop imports them if the original has been deleted ([bug 1223](bug-1223-move-back-to-same-path.md)),
+and a stop removes them.
+
+| Option | Outcome |
+|---|---|
+| Link at all times | Each `rm -r` of a crashed or running cluster would leave all its data |
+| Copy back after the unlink, as supervisors do | Keeps a window, and fills the path to which the copy of bug 1223 is renamed |
+| Link into the user's state directory | Often another file system, and nobody would find the space |
+| Link in the highest writable ancestor | Covers a move of the parent, but writes into directories that the user has not named |
+
+The costs follow only a read of the sentinel, as by a backup or `grep -r`. The workers' deleted files keep their space for 30 s,
+unless the disk is nearly full. The coordinators list the workers' files twice a second, in at most 5% of a core each. A deletion
+without `cluster down` leaves the retention directory. A link also hid a deletion from `RecentFiles`, which tested the link count.
+
 ## The windows that remain
 
 1. **Between the copy and the unlink, a write is safe only as long as a process has its file open.** At its confirmation
@@ -35,9 +55,10 @@ delays one confirmation by 1 s, and is then asked last.
    check at that time can tell them apart. The unlink destroys confirmed data, like any deletion of all copies.
    - etcd's writes are lost if most machines move at once, and their supervisors die between the unlink and the copy back,
      or the operator deletes the previous path again. A local cluster loses them if its coordinators die before the next
-     `cluster up` or `cluster down`; `test_moved_directories.py` has that as an expected failure.
+     `cluster up` or `cluster down`, and it has no retention directory: its parent is moved too, is not writable or is another file
+     system, or the copy is a snapshot that reads no file. `test_moved_directories.py` has the first as an expected failure.
    - A worker's file is lost if both holders are in that interval when it is written, and both die or write over 4,096 later
-     files before they restore it. The job's record survives, and the loss is reported.
+     files before they restore it. In a local cluster with a retention directory, it must also be younger than the last scan. The job's record survives, and the loss is reported.
 2. **A supervisor that does not respond counts as linked.** etcd runs without supervisors today, and failing closed would
    turn two dead supervisors into an outage. So a move beside two dead or hung supervisors is not noticed.
 3. **A change of mounts does not count as an unlink.** The files still exist, and the supervisor copies them after the mount.
@@ -51,7 +72,7 @@ delays one confirmation by 1 s, and is then asked last.
 | Only poll, and stop the member | Confirms jobs for up to a poll interval |
 | Copy from `/proc/PID/fd` of etcd | etcd does not keep its snapshot files open, and may exit first |
 | Stop when another process reads the log (inotify, a lease) | Closes window 1, but turns each `grep -r` or file backup into an outage |
-| Hard links outside `data_directory` | The service has no other directory on that file system |
+| Hard links outside a machine's `data_directory` | The service has no other directory on that file system |
 | Keep every file of a worker open | A descriptor for each result. Only the latest can be missing from the copy |
 | An unreadable file in the directory, so that `mv` fails before it deletes | Not built: it does not stop root, and fails every `cp -a` and `tar` |
 | A journal of confirmations on the workers | They share the moved directory, so it has the same window |

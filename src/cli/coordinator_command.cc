@@ -55,7 +55,7 @@ ExitCode run_coordinator(const CoordinatorArguments& arguments) {
   }
   if (arguments.policy == "fifo") options.control.policy = SchedulingPolicy::kFirstInFirstOut;
   options.control.leader_url = options.url;
-  const std::jthread etcd_file_holder(hold_etcd_files, arguments.config_file, options.config.etcd_directories);
+  const std::jthread etcd_file_holder(hold_etcd_files, arguments.config_file, options.config);
   const ApiService service(options, arguments.listen_host);
   log_event("coordinator_stopping", {{"signal", wait_for_stop_signal()}});
   return ExitCode::kSuccess;

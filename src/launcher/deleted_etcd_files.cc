@@ -3,10 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -15,6 +13,7 @@
 #include "launcher/etcd_file_watcher.h"
 #include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_rebuild.h"
+#include "launcher/retained_etcd_files.h"
 #include "storage/locked_directory.h"
 
 namespace paulimesh {
@@ -69,17 +68,20 @@ std::map<std::filesystem::path, std::filesystem::path> list_deleted_files(pid_t 
 }  // namespace
 
 void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
-                     const std::vector<std::filesystem::path>& etcd_directories) {
-  if (etcd_directories.empty()) return;
+                     const ClusterConfig& config) {
+  if (config.etcd_directories.empty() || config.etcd_endpoints.empty()) return;
   const int descriptor = open((config_path.parent_path() / kClusterLockName).c_str(), O_PATH | O_CLOEXEC);
   if (descriptor < 0) return;
   const FileDescriptor lock_file(descriptor);
   std::deque<HeldMember> members;
-  for (const std::filesystem::path& directory : etcd_directories) members.emplace_back().directory = directory;
-  std::mutex mutex;
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex);
-  while (!stop_token.stop_requested()) {
+  for (const std::filesystem::path& directory : config.etcd_directories) members.emplace_back().directory = directory;
+  const std::filesystem::path cluster_directory = config_path.parent_path();
+  CopyDetector copy_detector(cluster_directory);
+  RetentionDirectory retention(cluster_directory, config.etcd_endpoints.front());
+  std::map<std::string, EtcdFileWatcher*> watchers;
+  for (HeldMember& member : members) watchers[member.directory.filename()] = &member.watcher;
+  for (bool is_copied = false; !stop_token.stop_requested();
+       is_copied = copy_detector.wait_for_read(stop_token, kHolderPollInterval)) {
     struct stat status {};
     const bool is_cluster_deleted = fstat(descriptor, &status) == 0 && status.st_nlink == 0;
     for (HeldMember& member : members) {
@@ -89,7 +91,16 @@ void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::p
         continue;  // The open files stay, and the next poll repeats the update.
       }
     }
-    stopped.wait_for(lock, stop_token, kHolderPollInterval, [] { return false; });
+    try {
+      // No link leads out of a mount, and another directory may have taken the path.
+      if ((is_copied || retention.is_present()) &&
+          is_on_same_file_system(cluster_directory, cluster_directory.parent_path()) &&
+          std::filesystem::equivalent(cluster_directory / kClusterLockName, make_descriptor_path(lock_file))) {
+        retention.update_links(watchers);
+      }
+    } catch (const std::system_error&) {
+      continue;  // The parent directory is not writable, or the deletion has started.
+    }
   }
 }
 

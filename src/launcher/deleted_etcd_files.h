@@ -2,22 +2,24 @@
 
 // A move of a local cluster's directory to another file system deletes the writes since its copy. Such a cluster has no
 // supervisors, and etcd exits soon afterwards. So the coordinators keep its files open, until `cluster up` or
-// `cluster down` in the new directory has copied them.
+// `cluster down` in the new directory has copied them. retained_etcd_files.h covers a crash before that.
 
 #include <sys/types.h>
 
 #include <filesystem>
 #include <stop_token>
-#include <vector>
+
+#include "http/cluster_config.h"
 
 namespace paulimesh {
 
 // Exists in a local cluster's directory from its creation, and is never replaced.
 inline constexpr const char* kClusterLockName = "cluster.lock";
 
-// Keeps that file, and those of the members in `etcd_directories`, open until the stop request.
+// Keeps that file, and those of the members in `config`, open until the stop request. After a copy of the
+// cluster's directory, it also maintains the links of retained_etcd_files.h.
 void hold_etcd_files(const std::stop_token& stop_token, const std::filesystem::path& config_path,
-                     const std::vector<std::filesystem::path>& etcd_directories);
+                     const ClusterConfig& config);
 
 // Returns whether the cluster directory of the coordinator `pid` has been deleted, whatever has its path now.
 bool holds_deleted_cluster_directory(pid_t pid, const std::filesystem::path& cluster_directory);

@@ -198,6 +198,18 @@ class DatabaseReader {
   std::unordered_set<uint64_t> visited_page_ids_;
 };
 
+void visit_revisions(const std::filesystem::path& database_path,
+                     const std::function<void(const Revision&)>& visit_revision) {
+  try {
+    DatabaseReader(database_path)
+        .visit_buckets([&](std::string_view name, std::string_view key, std::string_view value) {
+          if (name == "key") visit_revision(parse_revision(key, value));
+        });
+  } catch (const std::runtime_error&) {
+    return;  // The database is absent, or damaged beyond the revisions that were visited.
+  }
+}
+
 }  // namespace
 
 std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
@@ -247,16 +259,22 @@ DatabaseSummary read_database_summary(const std::filesystem::path& database_path
 
 void visit_stored_entries(const std::filesystem::path& database_path,
                           const std::function<void(const EtcdEntry&)>& visit_entry) {
-  try {
-    DatabaseReader(database_path)
-        .visit_buckets([&](std::string_view name, std::string_view key, std::string_view value) {
-          if (name != "key") return;
-          const Revision revision = parse_revision(key, value);
-          if (!revision.is_deletion && !revision.entry.is_damaged) visit_entry(revision.entry);
-        });
-  } catch (const std::runtime_error&) {
-    return;  // The database is absent, or damaged beyond the revisions that were visited.
-  }
+  visit_revisions(database_path, [&](const Revision& revision) {
+    if (!revision.is_deletion && !revision.entry.is_damaged) visit_entry(revision.entry);
+  });
+}
+
+std::map<std::string, std::string> read_stored_values(const std::filesystem::path& database_path,
+                                                      const std::function<bool(std::string_view)>& is_selected) {
+  std::map<std::string, std::string> values;
+  visit_revisions(database_path, [&](const Revision& revision) {
+    if (revision.is_deletion) {
+      values.erase(revision.entry.key);
+    } else if (is_selected(revision.entry.key)) {
+      values[revision.entry.key] = revision.entry.value;
+    }
+  });
+  return values;
 }
 
 std::optional<std::pair<uint64_t, StoredMember>> parse_stored_member(std::string_view text) {

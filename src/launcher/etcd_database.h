@@ -39,6 +39,10 @@ DatabaseSummary read_database_summary(const std::filesystem::path& database_path
 void visit_stored_entries(const std::filesystem::path& database_path,
                           const std::function<void(const EtcdEntry&)>& visit_entry);
 
+// Returns the present value of each key that `is_selected`, as far as the database is readable.
+std::map<std::string, std::string> read_stored_values(const std::filesystem::path& database_path,
+                                                      const std::function<bool(std::string_view)>& is_selected);
+
 // Parses etcd's JSON form of a member. Returns no value if it is damaged.
 std::optional<std::pair<uint64_t, StoredMember>> parse_stored_member(std::string_view text);
 

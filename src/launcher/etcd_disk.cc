@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 #include <sstream>
@@ -173,6 +174,28 @@ EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory)
                       (database.damage && std::filesystem::exists(get_database_path(data_directory))) ||
                       !list_replaced_directories(data_directory).empty();
   return contents;
+}
+
+std::map<std::string, std::string> read_latest_records(const std::filesystem::path& data_directory,
+                                                       const std::vector<std::string_view>& prefixes) {
+  const auto is_selected = [&](std::string_view key) {
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
+  };
+  const std::filesystem::path database_path = get_database_path(data_directory);
+  const uint64_t applied_index = read_database_summary(database_path).applied_index;
+  std::map<std::string, std::string> records = read_stored_values(database_path, is_selected);
+  // A put is the field 2 of an operation, and a deletion its field 3.
+  const auto apply_operation = [&](uint64_t number, uint64_t, const std::optional<std::string_view>& text) {
+    if (number != 2 || !text) return;
+    const MessageFields put = parse_nested_message(*text, {2});
+    if (is_selected(put.strings[1])) records[std::string(put.strings[1])] = put.strings[2];
+    records.erase(std::string(parse_nested_message(*text, {3}).strings[1]));
+  };
+  for (const auto& [index, entry] :
+       read_raft_log(data_directory, applied_index, LogDamagePolicy::kEndSegment).entries) {
+    if (!entry.is_membership_change) visit_fields(parse_nested_message(entry.data, {}).strings[6], apply_operation);
+  }
+  return records;
 }
 
 bool has_applied_snapshot(const std::filesystem::path& data_directory) {

@@ -4,7 +4,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <set>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "launcher/etcd_database.h"
 #include "launcher/etcd_log.h"
@@ -27,6 +31,10 @@ struct EtcdDiskContents {
 };
 
 EtcdDiskContents read_disk_contents(const std::filesystem::path& data_directory);
+
+// Returns the records whose keys start with one of `prefixes`, with the writes that only the log has, committed or not.
+std::map<std::string, std::string> read_latest_records(const std::filesystem::path& data_directory,
+                                                       const std::vector<std::string_view>& prefixes);
 
 // Returns whether there is a snapshot, and none that has been received but has not replaced the database.
 bool has_applied_snapshot(const std::filesystem::path& data_directory);

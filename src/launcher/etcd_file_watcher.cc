@@ -1,6 +1,7 @@
 #include "launcher/etcd_file_watcher.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <system_error>
@@ -104,6 +105,32 @@ void EtcdFileWatcher::create_file_links(const std::filesystem::path& directory) 
     const std::filesystem::path link_path = directory / "member" / name;
     create_synced_directory(link_path.parent_path());
     std::filesystem::create_symlink(make_descriptor_path(file.descriptor), link_path);
+  }
+}
+
+void EtcdFileWatcher::update_hard_links(const std::filesystem::path& directory,
+                                        std::set<std::filesystem::path>& changed_directories) {
+  const MutexLock lock(mutex_);
+  if (files_.empty() || is_unlinked_) return;
+  const std::filesystem::path member_path = directory / "member";
+  const auto link_file = [&](const std::filesystem::path& name, const OpenFile& file) {
+    const std::filesystem::path source = make_descriptor_path(file.descriptor);
+    const std::filesystem::path path = member_path / name;
+    std::error_code missing_link;
+    if (std::filesystem::equivalent(source, path, missing_link)) return;
+    const std::filesystem::path temporary_path = directory / "new-link";
+    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::remove(temporary_path);
+    check_result(linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path.c_str(), AT_SYMLINK_FOLLOW), "link", path);
+    std::filesystem::rename(temporary_path, path);
+    changed_directories.insert({path.parent_path(), member_path, directory, directory.parent_path()});
+  };
+  for (const auto& [name, file] : files_) {
+    if (name != kMemberDatabaseName) link_file(name, file);
+  }
+  link_file(kMemberDatabaseName, files_.at(kMemberDatabaseName));
+  for (const auto& [name, descriptor] : open_member_files(member_path)) {
+    if (!files_.contains(name)) std::filesystem::remove(member_path / name);
   }
 }
 

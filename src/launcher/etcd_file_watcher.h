@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "logging/mutex.h"
 #include "net/file_descriptor.h"
@@ -31,6 +32,10 @@ class EtcdFileWatcher {
   // Fills `directory`/member with symbolic links to the open files, which are valid in this process until
   // release_files.
   void create_file_links(const std::filesystem::path& directory);
+
+  // Makes `directory`/member hold hard links to the open files, and no others. The database gets its link last, so it
+  // marks a complete set. Adds the directories that need a sync to `changed_directories`. Throws std::system_error.
+  void update_hard_links(const std::filesystem::path& directory, std::set<std::filesystem::path>& changed_directories);
 
   void release_files();
 

@@ -22,7 +22,9 @@
 #include "launcher/etcd_member.h"
 #include "launcher/files.h"
 #include "launcher/local_layout.h"
+#include "launcher/missing_mounts.h"
 #include "launcher/release_check.h"
+#include "launcher/retained_etcd_files.h"
 #include "logging/log.h"
 #include "storage/locked_directory.h"
 
@@ -103,9 +105,17 @@ bool has_moved_processes(const Json& entries, const std::filesystem::path& direc
   });
 }
 
-// After a move to another file system, it also copies the later writes from the previous path. A copy that has
-// replaced the directory at the same path is a restored backup, which those writes would undo.
-void stop_and_import_writes(const Json& entries, const std::filesystem::path& directory) {
+// Returns that of the directory in which the processes of `document` were started.
+RetentionDirectory get_retention_directory(const Json& document) {
+  return {get_cluster_directory(document.at("processes").at(0)), document.at("etcd_endpoints").at(0)};
+}
+
+// After a move to another file system, it also copies the later writes from the previous path and its retention
+// directory. Without the latter, a copy that has replaced the directory at the same path was made before the cluster
+// started. So it is a restored backup, which those writes would undo. Returns false if the copy and the retention
+// directory each have a job that the other lacks.
+bool stop_and_import_writes(const Json& document, const std::filesystem::path& directory) {
+  const Json& entries = document.at("processes");
   const auto get_previous_path = [](const Json& entry) { return entry.at("data_directory").get<std::string>(); };
   bool was_deleted = false;
   for (const Json& entry : has_moved_processes(entries, directory) ? entries : Json::array()) {
@@ -122,11 +132,20 @@ void stop_and_import_writes(const Json& entries, const std::filesystem::path& di
                               directory / entry.at("name").get<std::string>());
   }
   stop_processes(entries);
+  const RetentionDirectory retention = get_retention_directory(document);
+  const bool has_retained_files = retention.is_original_deleted();
+  was_deleted |= has_retained_files;
   for (const Json& entry : was_deleted ? entries : Json::array()) {
     const std::filesystem::path source = std::filesystem::path(get_previous_path(entry)) / "files";
     if (std::filesystem::exists(source))
       copy_missing_files(source, directory / entry.at("name").get<std::string>() / "files");
   }
+  retention.remove_redundant_links(directory);
+  std::vector<std::string> member_names;
+  for (const Json& entry : entries) {
+    if (entry.at("role") == kEtcdRole) member_names.push_back(entry.at("name"));
+  }
+  return !has_retained_files || retention.import_later_writes(directory, member_names);
 }
 
 Json read_launcher_document(const std::filesystem::path& path) {
@@ -163,9 +182,10 @@ class LocalCluster {
  public:
   LocalCluster(const std::filesystem::path& directory, const LocalClusterOptions& options)
       : config_path_(directory / kConfigName), deadline_(std::chrono::steady_clock::now() + options.timeout) {
+    Json document;
     Json previous_processes = Json::array();
     if (std::filesystem::exists(config_path_)) {
-      const Json document = read_cluster_document(config_path_);
+      document = read_cluster_document(config_path_);
       layout_ = nlohmann::json(document["launcher"]);
       previous_processes = document.at("processes");
       first_draining_index_ = layout_.worker_count;
@@ -174,8 +194,16 @@ class LocalCluster {
         options.api_port && !layout_.ports.empty() && layout_.get_coordinator_port(0) != options.api_port;
     layout_.apply_options(options, directory);
     // Running daemons would keep the coordinators' previous URLs, or the directory's previous path.
-    if (changes_api_port || has_moved_processes(previous_processes, directory))
-      stop_and_import_writes(previous_processes, directory);
+    const bool needs_stop = changes_api_port || has_moved_processes(previous_processes, directory) ||
+                            (!document.is_null() && get_retention_directory(document).is_original_deleted());
+    if (needs_stop && !stop_and_import_writes(document, directory)) {
+      throw InvalidInput(fmt::format(
+          "--directory: {0} is an outdated copy of a cluster that was deleted while it ran, and whose later writes in "
+          "{1} have jobs or results that it lacks, but lack some that it has. To continue with those writes, delete "
+          "{0}/etcd-*/member. To give them up, delete {1}",
+          directory.string(), get_retention_directory(document).get_path().string()));
+    }
+    reset_copy_sentinel(directory);
 
     const CredentialStore credentials(directory / "credentials");
     credentials.create_authority();
@@ -460,7 +488,9 @@ DaemonSettings read_effective_settings(const LocalClusterOptions& options) {
 }
 
 std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
-  stop_renamed_cluster(std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory)));
+  const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory));
+  if (!std::filesystem::exists(path / kConfigName)) check_mounts_are_present(path);
+  stop_renamed_cluster(path);
   create_synced_directory(options.directory);
   const std::filesystem::path directory = std::filesystem::canonical(options.directory);
   const FileLock lock(directory / kClusterLockName);
@@ -468,6 +498,7 @@ std::filesystem::path start_local_cluster(const LocalClusterOptions& options) {
   const bool is_new = !std::filesystem::exists(directory / kConfigName);
   LocalCluster cluster(directory, options);
   record_cluster_host(directory);
+  record_mount_point(directory);
   try {
     cluster.start_processes(is_new);
   } catch (const std::exception&) {
@@ -483,7 +514,8 @@ void stop_local_cluster(const std::filesystem::path& directory) {
   }
   const FileLock lock(directory / kClusterLockName);
   lock.acquire_lock();
-  stop_and_import_writes(read_cluster_document(directory / kConfigName).at("processes"), directory);
+  // The next start reports conflicting writes.
+  stop_and_import_writes(read_cluster_document(directory / kConfigName), directory);
   clear_cluster_host(directory);
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -16,6 +17,7 @@
 #include "job/numa_nodes.h"
 #include "launcher/creation_token.h"
 #include "launcher/credentials.h"
+#include "launcher/directory_lineage.h"
 #include "launcher/etcd_force_policy.h"
 #include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_member.h"
@@ -281,45 +283,47 @@ bool has_later_worker_file(const std::filesystem::path& directory, const std::fi
   return false;
 }
 
-// Returns false unless `other` is the original or a copy of the machine's directory. With another `host`, it is a
-// backup on a spare machine. Throws if it has writes that the machine's directory lacks.
-bool compare_with_other_directory(const MachineConfig& machine, const std::filesystem::path& other) {
+// Returns whether `other` is the original or a copy of the machine's directory. With another `host`, it is a backup on
+// a spare machine.
+bool is_related_directory(const MachineConfig& machine, const std::filesystem::path& other) {
   const std::filesystem::path directory = machine.get_directory();
   const Json state = read_optional_state(other);
   std::error_code error;
-  if (std::filesystem::equivalent(other, directory, error) || !state.contains("directory_id") ||
-      state["directory_id"] != read_directory_id(directory) ||
-      state.value(Json::json_pointer("/configuration/host"), "") != machine.host)
-    return false;
+  return !std::filesystem::equivalent(other, directory, error) && state.contains("directory_id") &&
+         state["directory_id"] == read_directory_id(directory) &&
+         state.value(Json::json_pointer("/configuration/host"), "") == machine.host;
+}
+
+// Throws if the related directory `other` has writes that the machine's directory lacks.
+void compare_with_other_directory(const MachineConfig& machine, const std::filesystem::path& other) {
+  const std::filesystem::path directory = machine.get_directory();
   const std::string etcd_name = machine.name + "-etcd";
   const bool lacks_etcd_write =
       machine.roles.contains(kEtcdRole) &&
       !includes_disk(read_disk_contents(directory / etcd_name), read_disk_contents(other / etcd_name));
-  if (!lacks_etcd_write && !has_later_worker_file(other, directory)) return true;
+  if (!lacks_etcd_write && !has_later_worker_file(other, directory)) return;
   throw std::runtime_error(
       fmt::format("{0} is an outdated copy of {1}, which has later writes; use that directory, or copy it again. To "
                   "give those writes up, delete {1}/processes.json",
                   directory.string(), other.string()));
 }
 
-// The state file of a copy that has never run names its original. The original then gets the path of its successor.
+// The state file of a copy that has never run names its original. Only the directory that has started last is compared,
+// since it has passed this check itself, and earlier ones keep the files that it has deleted.
 void check_copy_is_current(const MachineConfig& machine) {
-  constexpr const char* kSuccessorName = "superseded-by";
-  const std::filesystem::path successor_path = machine.get_directory() / kSuccessorName;
-  if (std::filesystem::exists(successor_path)) {
-    compare_with_other_directory(machine, read_text_file(successor_path));
-    std::filesystem::remove(successor_path);
-  }
   const Json entries = read_state(machine).at("processes");
   if (entries.empty()) return;
   const std::filesystem::path original =
       std::filesystem::path(entries[0].at("data_directory").get<std::string>()).parent_path();
-  if (!compare_with_other_directory(machine, original)) return;
-  try {
-    write_private_file(original / kSuccessorName, machine.get_directory().string());
-  } catch (const std::system_error& error) {  // The previous disk may be full or read-only.
-    log_warning("state_not_stored", {{"message", error.what()}});
-  }
+  DirectoryLineage lineage(machine.get_directory(), original);
+  const std::vector<std::filesystem::path> later_directories = lineage.list_later_directories();
+  if (later_directories.empty()) return;
+  const auto is_related = [&](const std::filesystem::path& other) { return is_related_directory(machine, other); };
+  if (const auto latest = std::ranges::find_if(later_directories, is_related); latest != later_directories.end())
+    compare_with_other_directory(machine, *latest);
+  std::vector<std::filesystem::path> others = lineage.list_other_directories();
+  std::erase_if(others, std::not_fn(is_related));
+  lineage.record_start(others);
 }
 
 // `host` need not be an address of this machine, as behind NAT. Machines with the same `host` may share the port.
@@ -731,10 +735,10 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   std::unique_ptr<FileLock> lock = try_lock_machine(machine);
   if (!lock) throw std::runtime_error(fmt::format("{} already has a supervisor", machine.name));
   check_directory_is_unchanged(machine);
-  check_copy_is_current(machine);
   const FileDescriptor socket = bind_supervisor_socket(machine);
   check_no_daemon_of_other_directory(machine, false);
   check_host_has_no_supervisor(deployment, machine);
+  check_copy_is_current(machine);  // Records the start, so no other directory may be in use.
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine, std::move(lock));
   supervisor.import_writes_after_move();

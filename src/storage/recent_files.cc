@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <string_view>
 #include <system_error>
 #include <vector>
 
@@ -26,9 +27,18 @@ size_t get_max_recent_file_count() {
   return std::min<size_t>(kMaxRecentFileCount, limit.rlim_cur / kDescriptorLimitDivisor);
 }
 
+// The file may have another hard link, which a recursive deletion reaches later. A network file system also marks the
+// path of a descriptor as deleted when it only drops its cache entry.
 bool is_file_deleted(const FileDescriptor& descriptor) {
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
   struct stat status {};
-  return fstat(descriptor.get_value(), &status) == 0 && status.st_nlink == 0;
+  if (fstat(descriptor.get_value(), &status) != 0) return false;
+  if (status.st_nlink == 0) return true;
+  std::error_code error;
+  const std::filesystem::path descriptor_path = make_descriptor_path(descriptor);
+  const std::string path = std::filesystem::read_symlink(descriptor_path, error);
+  return path.ends_with(kDeletedSuffix) &&
+         !std::filesystem::equivalent(path.substr(0, path.size() - kDeletedSuffix.size()), descriptor_path, error);
 }
 
 }  // namespace

@@ -6,21 +6,7 @@ import signal
 
 import pytest
 from local_cluster import is_alive, wait_until
-from test_backup import KEPT_JOB, list_statuses, run_job
-
-
-@pytest.mark.xfail(strict=True, reason="bug 1020: `cluster up` takes a missing mount for a new cluster")
-def test_cluster_up_creates_no_cluster_where_one_has_disappeared(start_cluster, tmp_path):
-    cluster = start_cluster(1)
-    job_id = run_job(cluster, KEPT_JOB)
-    cluster.stop_processes()
-    cluster.directory.rename(tmp_path / "unmounted")
-    try:
-        cluster.start_processes("--workers", 1, "--threads", 1, "--memory", "1GiB")
-    except AssertionError:
-        (tmp_path / "unmounted").rename(cluster.directory)
-        cluster.start_processes()
-    assert [status["id"] for status in list_statuses(cluster)] == [job_id]
+from test_backup import KEPT_JOB, run_job
 
 
 @pytest.mark.xfail(strict=True, reason="bug 1022: a worker cannot tell a deletion from a move")

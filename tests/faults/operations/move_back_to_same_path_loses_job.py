@@ -1,4 +1,4 @@
-# Bug 1223: open, slow
+# Bug 1223: fixed, slow
 """A job ends between the copy and the deletion of a running local cluster's directory. The copy then gets its path."""
 
 import subprocess
