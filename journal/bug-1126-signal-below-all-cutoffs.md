@@ -1,11 +1,39 @@
 # Bug 1126: a correlation whose signal is below all cutoffs is 0, with the tolerance met
 
-**Open.**
-
 - **Found by:** A model tester, together with [bug 1062](bug-1062-quartic-observable-in-prepared-state.md).
 - **Symptom:** On 2x4 sites from triplets at U = 8, the spin correlation of opposite corners is 0 ± 0.0029 for 0.0051, and the
   tolerance of 0.005 is reported as met. From singlets at U = 4, sites 3 and 4 give 0 ± 0.0033 for -0.0043.
-- **Cause (inferred):** The value is exactly 0 at every cutoff down to 2^-13, so the levels agree, and the correction has none of it.
-- **Tried:** The [sampled check](sampled-check.md) leaves both bars as they were.
-- **Left to try:** Size the sample by the tolerance, so that its margin can confirm the bar, or else do not stop.
-- **Test:** `test_bar_covers_a_correlation_whose_signal_is_below_all_cutoffs`, an expected failure.
+- **Cause:** The bar takes equal values and a correction of 0 as evidence that the truncated strings have no value. A
+  Gaussian reference lacks the correlations of a pair, so its correction is no such evidence. What remained was the standard error
+  of K added terms, which assumes values of random signs.
+- **Fix:** A run measures the largest correlation of two qubits that its reference lacks, on the pairs whose parities cancel. If none of K
+  strings has a value, up to 3/K of all strings may have one. So the bar gains that correlation times 3 `truncated_l1`/K, at most
+  what an unexplained correction would add. The term fades out where a difference, a correction or the unseen error shows a value.
+  The 3 is the 95% limit for no event in K trials, and was not fitted. Product states and Fermi seas lack no correlation.
+- **Test:** `tests/local/test_unobserved_values.py`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Size the [sampled check](sampled-check.md) by the tolerance | Failed. With 2^19 terms the sample ends after 6 of the 16 repetitions, and its margin there is 0.0056 |
+| Never take equal values as evidence | Not built. The bar would be 0.17 instead of 0.0029, also for every value that a symmetry keeps constant |
+| The rule of three for all states | Not built. Of 50 random distant correlations and defects on 12 to 16 qubits, in product states and spin dimers, none exceeded 0.72 bars without it |
+| The rule of three where the reference lacks a correlation (chosen) | See below |
+
+## Result and cost
+
+70 random spin and charge correlations on 8 sites from singlets or triplets, with tolerances from 0.002 to 0.02 and 1e4 terms, were compared
+with state vectors. Ten of them had been seen before the fix. Times are processor seconds of one run on a loaded machine.
+
+| | Before | After |
+|---|---|---|
+| Jobs with a miss; the worst error / bar | 2; 1.44 | 0; 0.35 |
+| Trusted steps | 508 | 452 |
+| Time in all; median | 56; 0.55 | 70; 0.75 |
+
+The whole cost falls on correlations whose signal is invisible. Those took about 0.1 s, and now take 0.05 to 2.3 s, or run to `max_terms`.
+The job of the symptom, with 3e5 terms, takes 10 s instead of 0.1, and trusts 8 of its 16 steps. A correlation that is truly 0 pays too, since
+no run can tell it from these.
+
+**Not covered.** A state whose missing correlations all have three or more qubits is not detected. Term budgets have other bars.

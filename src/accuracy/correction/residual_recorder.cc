@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <map>
 
 #include "accuracy/correction/path_tracer.h"
 #include "base/charged_allocation.h"
@@ -410,6 +411,10 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   ErrorScales& scales = run_.result.error_scales;
   add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
   add_norm(scales.residual_l1, norms.residual_l1 + initial_norms_.residual_l1);
+  if (reference != nullptr && scales.corrected_lag_count == 0 && !program_.prepared_states.empty()) {
+    select_segment({step.program_step, growth_step.operations->size()}, reference);
+    scales.missing_correlation = measure_missing_pair_correlation(*reference);
+  }
   if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
   add_hub_derivatives(std::min(norms.effective_l1 + initial_norms_.effective_l1, max_norm));
   if (has_backward_passes(program_)) add_tangent_branches(step);
@@ -545,6 +550,39 @@ double ResidualRecorder::measure_missing_correlation(const correction::Reference
         correlation = std::max(correlation, std::abs(evaluator_->get_expectation(string, state) -
                                                      reference.compute_initial_value(modes, state, model_modes)));
       }
+    }
+  }
+  return correlation;
+}
+
+// The product of two strings has a value only if they fail the same checks. Each string on one qubit is paired with
+// the last such string on an earlier qubit.
+double ResidualRecorder::measure_missing_pair_correlation(const correction::ReferenceTables& reference) const {
+  double correlation = 0;
+  ModeList model_modes;
+  PauliString string;
+  for (size_t state = 0; state < program_.prepared_states.size(); ++state) {
+    const PreparedState& prepared_state = *program_.prepared_states[state];
+    if (prepared_state.is_diagonal_product() || prepared_state.is_sampled()) continue;
+    std::map<uint64_t, ModeList> last_factors;  // By parities.
+    for (uint32_t qubit = 0; qubit < segment_.basis->get_qubit_count(); ++qubit) {
+      check_cancellation(options_.cancelled);
+      const auto first_mode = static_cast<Mode>(2 * qubit);
+      const auto second_mode = static_cast<Mode>(first_mode + 1);
+      std::vector<std::pair<uint64_t, ModeList>> factors = {
+          {0, {first_mode}}, {0, {second_mode}}, {0, {first_mode, second_mode}}};
+      for (auto& [parities, factor] : factors) {
+        segment_.basis->multiply_modes(factor, string);
+        parities = prepared_state.get_dominant_parities(string);
+        const auto partner = last_factors.find(parities);
+        if (partner == last_factors.end()) continue;
+        ModeList modes = partner->second;
+        modes.insert(modes.end(), factor.begin(), factor.end());
+        segment_.basis->multiply_modes(modes, string);
+        correlation = std::max(correlation, std::abs(prepared_state.get_expectation(string) -
+                                                     reference.compute_initial_value(modes, state, model_modes)));
+      }
+      for (auto& [parities, factor] : factors) last_factors[parities] = std::move(factor);
     }
   }
   return correlation;

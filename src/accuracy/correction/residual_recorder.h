@@ -44,6 +44,8 @@ class ResidualRecorder {
   correction::PathContinuation& prepare_program_continuation();
   // Returns the largest correlation of two qubits that `reference` lacks in an initial state, from a sample of pairs.
   [[nodiscard]] double measure_missing_correlation(const correction::ReferenceTables& reference) const;
+  // The same for the pairs that the parities of a state suggest, which a sample of pairs can miss.
+  [[nodiscard]] double measure_missing_pair_correlation(const correction::ReferenceTables& reference) const;
   // Returns the root of the largest correlation of two qubits that `reference` may lack by the end of the repetition.
   [[nodiscard]] double bound_correlation(const correction::ReferenceTables* reference) const;
   [[nodiscard]] size_t count_sums() const;

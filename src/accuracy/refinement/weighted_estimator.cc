@@ -22,6 +22,8 @@ constexpr double kSamplingFactor = 0.5;
 constexpr double kSharedSizeFactor = 0.01;
 // Differences and corrections below this share of the coherent size show that the truncated terms have no value.
 constexpr double kNegligibleValueShare = 0.01;
+// If none of K random strings has a value, at most this share times 1/K of all strings has one, with 95% confidence.
+constexpr double kUnobservedStringCount = 3;
 constexpr double kMinResolvedError = 6e-8;  // Of the observable's 1-norm; twice the least truncated size.
 
 double compute_square(double value) { return value * value; }
@@ -31,6 +33,13 @@ double add_in_quadrature(double first, double second) {
   const auto [smaller, larger] = std::minmax(first, second);
   return larger > 0 ? larger * std::sqrt(1 + compute_square(smaller / larger)) : 0;
 }
+
+// The shares of the truncated terms' value that the weighted correction does not explain, and that is only assumed
+// to be negligible since no difference or correction shows any.
+struct ValueShares {
+  double missed = 1;
+  double unobserved = 0;
+};
 
 class WeightedEstimator final : public ValueEstimator {
  public:
@@ -62,9 +71,9 @@ class WeightedEstimator final : public ValueEstimator {
     if (model_.has_weight_limit) unseen_error = std::max(unseen_error, kWeightLimitFactor * evidence.truncated_size);
     unseen_error = std::max(kErrorBarMargin * unseen_error, kMinResolvedError * model_.l1_norm);
 
-    const double missed_share =
-        corrected_comparison_count > 0 ? compute_missed_share(evidence, weight, correction_size) : 1;
-    const double compared_error = compute_compared_error(evidence, weight, correction_size, missed_share);
+    const ValueShares shares =
+        corrected_comparison_count > 0 ? compute_value_shares(evidence, weight, correction_size) : ValueShares();
+    const double compared_error = compute_compared_error(evidence, weight, correction_size, shares);
     const double value = result_.values[state_][repetition] + shift;
     const double magnitude = std::abs(value - model_.identity_coefficient);
     const double error = add_in_quadrature(compared_error, unseen_error) + std::max(magnitude - model_.l1_norm, 0.0) +
@@ -149,21 +158,29 @@ class WeightedEstimator final : public ValueEstimator {
     return age < lag_count ? last_shift_ * (1 - age / lag_count) : 0;
   }
 
-  // Returns the share of the truncated terms' value that the weighted correction does not explain. A correction that no
-  // difference confirms explains nothing.
-  [[nodiscard]] double compute_missed_share(const RepetitionEvidence& evidence, double weight,
-                                            double correction_size) const {
+  // A correction that no difference confirms explains nothing.
+  [[nodiscard]] ValueShares compute_value_shares(const RepetitionEvidence& evidence, double weight,
+                                                 double correction_size) const {
     const double unconfirmed_value = std::max(correction_size - max_plain_difference_, 0.0) +
                                      get_cumulative_norm(result_.error_scales.residual_l1, evidence.repetition);
-    const double total_value =
-        max_plain_difference_ + unconfirmed_value + kNegligibleValueShare * evidence.coherent_size;
-    if (total_value == 0) return 1;
-    return (std::max(max_plain_difference_ - weight * max_correction_difference_, 0.0) + unconfirmed_value) /
-           total_value;
+    const double negligible_value = kNegligibleValueShare * evidence.coherent_size;
+    const double total_value = max_plain_difference_ + unconfirmed_value + negligible_value;
+    if (total_value == 0) return {};
+    const double missed_value =
+        std::max(max_plain_difference_ - weight * max_correction_difference_, 0.0) + unconfirmed_value;
+    return {.missed = missed_value / total_value, .unobserved = negligible_value / total_value};
+  }
+
+  // A correction of 0 is no evidence against the values that its reference lacks. The added terms then limit only the
+  // share of the truncated strings that have a value, and those values may all have one sign.
+  [[nodiscard]] double bound_unobserved_value(const RepetitionEvidence& evidence, double missed_error) const {
+    const double truncated_l1 = result_.steps[evidence.repetition].truncated_l1;
+    return std::min(result_.error_scales.missing_correlation, 1.0) *
+           std::min(kUnobservedStringCount * truncated_l1 / evidence.sample_size, missed_error);
   }
 
   [[nodiscard]] double compute_compared_error(const RepetitionEvidence& evidence, double weight, double correction_size,
-                                              double missed_share) const {
+                                              const ValueShares& shares) const {
     const double root_sample_size = std::sqrt(evidence.sample_size);
     const auto difference_count =
         static_cast<double>(std::max<size_t>(evidence.comparisons.size(), 1) * (evidence.repetition + 1));
@@ -175,7 +192,8 @@ class WeightedEstimator final : public ValueEstimator {
         std::max(correction_size - max_plain_difference_, 0.0);
     const double missed_error =
         kMissedSizeFactor * evidence.truncated_size + kMissedBranchFactor * evidence.unsampled_error;
-    const double shared_error = missed_share * compute_square(missed_share) * missed_error +
+    const double shared_error = shares.missed * compute_square(shares.missed) * missed_error +
+                                shares.unobserved * bound_unobserved_value(evidence, missed_error) +
                                 kSamplingFactor * evidence.coherent_size / root_sample_size +
                                 kSharedSizeFactor * evidence.truncated_size;
     return difference_error + correction_error + shared_error;

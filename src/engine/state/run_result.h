@@ -96,6 +96,8 @@ struct ErrorScales {
   // The observable's terms by ascending binary exponent, and the run's larger cutoff in their units.
   std::vector<MagnitudeClass> observable_magnitudes;
   double cutoff = 0;
+  // The largest correlation of two qubits in an initial state that the correction's reference lacks, from 0 to 2.
+  double missing_correlation = 0;
   bool operator==(const ErrorScales&) const = default;
 };
 
@@ -170,10 +172,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, term_count, retained_norm_squared
                                    damped_norm_squared, layer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorEstimates, estimates, errors, gradient_errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MagnitudeClass, mean_magnitude, term_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, truncated_l2, tangent_l2, parameter_sensitivities,
-                                                effective_l1, residual_l1, corrected_lag_count, hub_derivative_l1,
-                                                branch_l1, branch_derivative_l1, position_errors, dropped_derivative_l2,
-                                                source_derivative_l1, observable_magnitudes, cutoff)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErrorScales, missing_correlation, truncated_l2, tangent_l2,
+                                                parameter_sensitivities, effective_l1, residual_l1, corrected_lag_count,
+                                                hub_derivative_l1, branch_l1, branch_derivative_l1, position_errors,
+                                                dropped_derivative_l2, source_derivative_l1, observable_magnitudes,
+                                                cutoff)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Refinement, cutoff, error_estimates, stop_reason, max_term_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CorrelatorValues, values, imaginary_values, source_norm, probe_norm, state_purities)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SampledValue, value, margin)
