@@ -319,6 +319,33 @@ def test_plain_correlation_is_a_product_where_factors_do_not_apply(run_job, fiel
     assert "evaluation" not in run_job(job)["points"][0]
 
 
+def test_dot_product_of_distant_spins_shows_no_long_range_order(run_job):
+    """The light cones of the two sites do not overlap, and the transverse means are 0 (bug 1122)."""
+    model = {"type": "hubbard", "size": [1, 24], "interaction": 4, "time_step": 0.05, "steps": 10, "order": 2}
+    observables = [{"quantity": "spin", "site": site} for site in (5, 17)]
+    observables.append({"quantity": "spin_dot_product", "sites": [5, 17]})
+    points = run_job({"model": model, "observables": observables, "truncation": {"cutoff": 1e-4}})["points"]
+    first_mean, second_mean, moment = (point["values"][0][-1] for point in points)
+    assert abs(moment - first_mean * second_mean) < 1e-3
+
+
+@pytest.mark.parametrize("cutoff", EXACT_CUTOFFS)
+@pytest.mark.parametrize(
+    "fields",
+    [{"model": HUBBARD_MODEL}, {"model": ISING_MODEL, "initial_states": ["0+r1-", "00000"]}],
+    ids=["hubbard", "ising"],
+)
+def test_dot_product_from_factors_equals_the_product(run_job, fields, cutoff):
+    job = fields | {"observable": {"quantity": "spin_dot_product", "sites": [1, "all"]}}
+    expected = run_job(job | {"truncation": {"cutoff": 0}, "checkpoint": {"keep_operator": True}})
+    result = run_job(job | {"truncation": {"cutoff": cutoff}})
+    assert result["initial_values"] == expected["initial_values"]
+    assert result["points"][3]["evaluation"] == "factors"
+    for point, expected_point in zip(result["points"], expected["points"], strict=True):
+        assert point["observable"] == expected_point["observable"]
+        np.testing.assert_allclose(point["values"], expected_point["values"], rtol=0, atol=1e-10)
+
+
 def test_plain_map_has_factors_for_all_other_sites(run_job):
     points = run_job(make_hubbard_job({"quantity": "spin_correlation", "sites": [1, "all"]}, [NEEL_STATE]))["points"]
     assert [point["observable"] for point in points] == [f"spin_correlation(sites=[1, {site}])" for site in range(4)]

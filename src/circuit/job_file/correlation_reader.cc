@@ -18,6 +18,17 @@ bool is_correlation_quantity(const JsonField& field) {
   return field.is_object() && field.find_member("quantity") && read_quantity_keyword(field).ends_with("_correlation");
 }
 
+// With several cutoffs, the corrected product has bars 6 to 30 times as narrow as those of six factors. A stored result
+// of an earlier arithmetic has the product too.
+bool is_factorized_dot_product(const JsonField& field, const CorrelatorContext& context) {
+  if (context.get_options().arithmetic_version < 9 || read_quantity_keyword(field) != "spin_dot_product" ||
+      !context.has_nested_member("truncation", "cutoff"))
+    return false;
+  const JsonField truncation = context.get_root().get_member("truncation");
+  const JsonField cutoffs = truncation.get_member("cutoff");
+  return !cutoffs.is_array() || cutoffs.check_array(0, SIZE_MAX) == 1;
+}
+
 std::vector<uint32_t> read_correlated_sites(const JsonField& field, const Lattice& lattice) {
   if (!is_all_sites(field)) return {read_site(field, lattice)};
   std::vector<uint32_t> sites(lattice.get_site_count());
@@ -32,12 +43,14 @@ class CorrelationReader {
     correlator_.kind = CorrelatorKind::kEqualTime;
     correlator_.quantity = read_quantity_keyword(field);
     check_correlation_members(field);
-    axis_ = arguments_.read_axis();
+    axes_ = {arguments_.read_axis()};
+    if (correlator_.quantity == "spin_dot_product") axes_ = {Pauli::kX, Pauli::kY, Pauli::kZ};
+    correlator_.component_count = static_cast<uint32_t>(axes_.size());
     correlator_.is_connected = arguments_.read_connected();
   }
 
-  // Returns what the job lacks for `factor_count` factors, or nothing.
-  std::optional<std::string> find_requirement(size_t factor_count) {
+  // Returns what the job lacks for the factors of `site_count` sites, or nothing.
+  std::optional<std::string> find_requirement(size_t site_count) {
     const auto& states = context_.get_product_states();
     if (!states || !std::ranges::all_of(*states, &ProductState::is_stabilizer_state))
       return R"(initial states that are basis states or products of 0 1 + - r l, without "prepare")";
@@ -45,8 +58,8 @@ class CorrelationReader {
     const auto keep_operator = checkpoint ? checkpoint->find_member("keep_operator") : std::nullopt;
     if (context_.get_options().exports_operator || (keep_operator && keep_operator->get_boolean()))
       return "a job whose operator is neither exported nor kept, since it propagates no product";
-    if (model_.get_qubit_count() + factor_count > kMaxQubitCount)
-      return fmt::format("at most {} qubits, with one more for each of its {} sites", kMaxQubitCount, factor_count);
+    if (model_.get_qubit_count() + site_count * axes_.size() > kMaxQubitCount)
+      return fmt::format("at most {} qubits, with one more for each of its {} sites", kMaxQubitCount, site_count);
     return std::nullopt;
   }
 
@@ -56,9 +69,12 @@ class CorrelationReader {
     correlator_.product_states = context_.get_product_states();
     correlator_.probe_count = probes.size();
     PauliSum tagged_terms;
-    for (const uint32_t site : factor_sites) add_factor(site, tagged_terms);
+    for (const uint32_t site : factor_sites) {
+      for (const Pauli axis : axes_) add_factor(site, axis, tagged_terms);
+    }
     const auto get_factor = [&](uint32_t site) {
-      return static_cast<uint32_t>(std::ranges::lower_bound(factor_sites, site) - factor_sites.begin());
+      return correlator_.component_count *
+             static_cast<uint32_t>(std::ranges::lower_bound(factor_sites, site) - factor_sites.begin());
     };
     const bool is_map = probes.size() > 1;
     for (const uint32_t source : sources) {
@@ -82,11 +98,11 @@ class CorrelationReader {
     return fmt::format("sites=[{}, {}]", source, probe);
   }
 
-  [[nodiscard]] bool is_spin() const { return correlator_.quantity == "spin_correlation"; }
+  [[nodiscard]] bool is_spin() const { return correlator_.quantity != "charge_correlation"; }
 
-  void add_factor(uint32_t site, PauliSum& tagged_terms) {
+  void add_factor(uint32_t site, Pauli axis, PauliSum& tagged_terms) {
     const PauliSum& factor =
-        factors_.emplace_back(merge_terms(is_spin() ? model_.make_spin(site, axis_) : model_.make_density(site)));
+        factors_.emplace_back(merge_terms(is_spin() ? model_.make_spin(site, axis) : model_.make_density(site)));
     const uint32_t tag_qubit = model_.get_qubit_count() + correlator_.get_tag_count();
     for (const ObservableTerm& term : factor) {
       if (!term.pauli.empty()) tagged_terms.emplace_back(term).pauli.push_back({tag_qubit, Pauli::kZ});
@@ -95,7 +111,8 @@ class CorrelationReader {
     correlator_.factor_identity_coefficients.push_back(identity_coefficient);
     correlator_.source_norm = compute_traceless_norm(factor);
     correlator_.probe_norm =
-        2 * (correlator_.source_norm + (correlator_.is_connected ? 0 : std::abs(identity_coefficient)));
+        2 * correlator_.component_count *
+        (correlator_.source_norm + (correlator_.is_connected ? 0 : std::abs(identity_coefficient)));
   }
 
   [[nodiscard]] std::string format_name_suffix(uint32_t source, uint32_t probe, bool is_all_pairs) const {
@@ -104,22 +121,28 @@ class CorrelationReader {
     return is_all_pairs ? fmt::format("({})", sites) : fmt::format("(site={})", probe);
   }
 
+  double compute_initial_value(size_t state, const PauliSum& first, const PauliSum& second) {
+    double value = 0;
+    for (const ObservableTerm& term : second)
+      value += term.coefficient * context_.compute_trace(state, first, term.pauli).real();
+    if (correlator_.is_connected)
+      value -= context_.compute_trace(state, first).real() * context_.compute_trace(state, second).real();
+    return value;
+  }
+
   void add_output(CorrelatorOutput output) {
-    const PauliSum& first = factors_[output.first_factor];
-    const PauliSum& second = factors_[output.second_factor];
-    for (size_t state = 0; state < context_.get_state_count(); ++state) {
-      double value = 0;
-      for (const ObservableTerm& term : second)
-        value += term.coefficient * context_.compute_trace(state, first, term.pauli).real();
-      if (correlator_.is_connected)
-        value -= context_.compute_trace(state, first).real() * context_.compute_trace(state, second).real();
-      output.initial_values.emplace_back(value);
+    output.initial_values.resize(context_.get_state_count());
+    for (size_t state = 0; state < output.initial_values.size(); ++state) {
+      for (uint32_t component = 0; component < correlator_.component_count; ++component) {
+        output.initial_values[state] += compute_initial_value(state, factors_[output.first_factor + component],
+                                                              factors_[output.second_factor + component]);
+      }
     }
     correlator_.outputs.push_back(std::move(output));
   }
 
   void add_sum_rules() {
-    if (axis_ != Pauli::kZ || !(is_spin() ? context_.conserves_spin() : context_.conserves_density())) return;
+    if (axes_.front() != Pauli::kZ || !(is_spin() ? context_.conserves_spin() : context_.conserves_density())) return;
     for (const ProductState& state : *correlator_.product_states)
       correlator_.sum_rules.push_back(state.is_diagonal() ? std::optional(SumRule()) : std::nullopt);
   }
@@ -128,7 +151,7 @@ class CorrelationReader {
   CorrelatorContext& context_;
   const Model& model_;
   QuantityArguments arguments_;
-  Pauli axis_ = Pauli::kZ;
+  std::vector<Pauli> axes_;  // One for each component.
   std::vector<PauliSum> factors_;
   Correlator correlator_;
 };
@@ -162,7 +185,8 @@ Observable read_correlations(const JsonField& field, CorrelatorContext& context)
 Observable factorize_correlation(Observable product, const JsonField& field, std::optional<uint32_t> map_site,
                                  CorrelatorContext& context) {
   // With `accuracy`, the values of a product are corrected, and term budgets trust more steps than factors do.
-  if (context.get_options().arithmetic_version < 8 || !is_correlation_quantity(field) ||
+  if (context.get_options().arithmetic_version < 8 ||
+      !(is_correlation_quantity(field) || is_factorized_dot_product(field, context)) ||
       context.get_root().find_member("accuracy") || context.find_conflict() ||
       context.has_nested_member("resources", "partition_capacity") ||
       context.get_state_count() > kMaxCorrelatorStateCount)

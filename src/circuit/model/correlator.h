@@ -76,6 +76,7 @@ struct Correlator {
   size_t probe_count = 0;                   // Of each source.
   std::vector<SparsePauli> probe_strings{};
   std::vector<double> factor_identity_coefficients{};  // One for each tag qubit; the observable omits them.
+  uint32_t component_count = 1;  // An output of kEqualTime is the sum for this many consecutive pairs of factors.
   std::shared_ptr<const std::vector<ProductState>> product_states{};  // Null unless all states are products.
   std::vector<std::optional<SumRule>> sum_rules{};  // [state]; empty unless the probes add up to a conserved charge.
   double source_norm = 0;                           // Bounds the operator norm of A or a factor, without its identity.

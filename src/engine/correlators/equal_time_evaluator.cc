@@ -9,7 +9,9 @@ EqualTimeEvaluator::EqualTimeEvaluator(const Basis& basis, const Program& progra
   for (const ProductState& state : *program.correlator->product_states)
     actions_.emplace_back(basis, state, program.symmetry);
   for (const CorrelatorOutput& output : program.correlator->outputs) {
-    if (rows_[output.first_factor] == kNoRow) rows_[output.first_factor] = row_count_++;
+    for (uint32_t component = 0; component < program.correlator->component_count; ++component) {
+      if (uint32_t& row = rows_[output.first_factor + component]; row == kNoRow) row = row_count_++;
+    }
   }
 }
 
@@ -42,9 +44,12 @@ CorrelatorColumn EqualTimeEvaluator::evaluate_operator(CorrelatorPass& pass) con
     };
     for (size_t index = 0; index < correlator.outputs.size(); ++index) {
       const CorrelatorOutput& output = correlator.outputs[index];
-      column[index * actions_.size() + state] =
-          sums[rows_[output.first_factor] * rows_.size() + output.second_factor] / scale / scale +
-          (correlator.is_connected ? 0 : get_mean(output.first_factor) * get_mean(output.second_factor));
+      for (uint32_t component = 0; component < correlator.component_count; ++component) {
+        const uint32_t first = output.first_factor + component;
+        const uint32_t second = output.second_factor + component;
+        column[index * actions_.size() + state] += sums[rows_[first] * rows_.size() + second] / scale / scale +
+                                                   (correlator.is_connected ? 0 : get_mean(first) * get_mean(second));
+      }
     }
   }
   return column;
