@@ -50,13 +50,31 @@ def test_norm_error_can_miss_the_tolerance():
     assert paulimesh.run(job).points[0].stop_reason == "tolerance"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gradient_errors omit norm_error (bug 1041)")
 def test_gradient_bar_covers_the_decomposition_error():
     scale, rotation = 1e5, QuantumCircuit(1)
     rotation.rx(scale * Parameter("a"), 0)
-    result = paulimesh.run(
-        paulimesh.build_job([STEP, rotation], OBSERVABLE, tolerance=1, parameters=[0], gradient=True)
-    )
+    job = paulimesh.build_job([STEP, rotation], OBSERVABLE, tolerance=1, parameters=[0], gradient=True)
+    with pytest.warns(paulimesh.AccuracyWarning, match="not for the derivatives; norm_error"):
+        result = paulimesh.run(job)
     state = Statevector.from_label("0").evolve(HamiltonianGate(HAMILTONIAN.to_matrix(), 0.3))
     expected = scale * state.evolve(rotation.assign_parameters([np.pi / 2 / scale])).expectation_value(OBSERVABLE).real
     assert abs(result.gradients[0, 0, 0] - expected) <= result.gradient_errors[0, 0, 0]
+
+
+@pytest.mark.parametrize("output_steps", [{}, {"output_steps": [3]}], ids=str)
+def test_gradient_bar_counts_the_scales_of_openqasm_gates_and_of_the_preparation(output_steps, cluster):
+    source = "input float a; input float b; qubit q; rx(50 * a) q; rz(b) q; ry(50 * a) q;"
+    job = {
+        "qubits": 1,
+        "prepare": {"gates": [{"pauli": "Y0", "parameter": "b", "scale": 7}], "norm_error": 0.002},
+        "circuit": {"qasm_source": source, "repeat": 3, "norm_error": 0.001} | output_steps,
+        "initial_states": ["0"],
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "parameters": [{"a": 0.01, "b": 0.3}],
+        "gradient": True,
+        "truncation": {"cutoff": [1e-12, 1e-11]},
+    }
+    value_error = 2 * (0.002 + 3 * 0.001)
+    expected = [value_error * 3 * 2 * 50, value_error * (7 + 3)]
+    result = paulimesh.run(job, cluster)
+    np.testing.assert_allclose(result.gradient_errors.reshape(-1, 2)[0], expected, rtol=1e-3)

@@ -6,6 +6,7 @@
 #include "accuracy/refinement/refined_propagation.h"
 #include "accuracy/sampling/sample_recorder.h"
 #include "engine/correlators/correlator_observer.h"
+#include "engine/correlators/shifted_state_observer.h"
 #include "engine/cutoff_propagation.h"
 #include "engine/layers/switching_propagation.h"
 
@@ -36,6 +37,10 @@ std::unique_ptr<Propagation> assemble_propagation(std::shared_ptr<const Program>
   if (program->correlator) {
     extensions.observer_factories.emplace_back(
         [](const StepContext& context) { return std::make_unique<HubLossRecorder>(context); });
+  }
+  if (program->shifted_states) {
+    extensions.observer_factories.emplace_back(
+        [](const StepContext& context) { return std::make_unique<ShiftedStateObserver>(context); });
   }
   if (sampler) {
     extensions.observer_factories.emplace_back(

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "circuit/model/point_circuit.h"
+#include "circuit/states/point_circuit.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/local_job.h"

@@ -96,9 +96,11 @@ def test_exported_point_has_the_circuit_of_its_output_step(run_job):
 @pytest.mark.parametrize("state", ["0", "1"])
 def test_exported_operator_includes_an_initial_reset(run_job, state, is_preparation):
     circuit = {"qasm_source": "input float a; qubit q; reset q; rx(a) q;"}
+    # Noise makes a preparation part of the circuit. This channel commutes with the observable.
+    preparation = {"gates": [circuit, {"noise": "pauli", "errors": [{"pauli": "Z0", "probability": 0.1}]}]}
     job = {
         "qubits": 1,
-        **({"prepare": circuit, "circuit": {"gates": []}} if is_preparation else {"circuit": circuit}),
+        **({"prepare": preparation, "circuit": {"gates": []}} if is_preparation else {"circuit": circuit}),
         "parameters": [{"a": 0.3}],
         "gradient": True,
         "observable": [{"pauli": "Z0", "coefficient": 1}],

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/cancellation.h"
+#include "circuit/states/parametric_preparation.h"
 #include "engine/rounds/probes.h"
 
 // The unseen error U. After each growth step, paulimesh lists the branches of rotations and of amplitude damping that
@@ -109,9 +110,15 @@ void ErrorScaleRecorder::end_step(const ScheduledStep& step) {
   const uint64_t term_count = std::max<uint64_t>(balance.term_count, program_.observable.size());
   scales.tangent_l2 += std::max(program_.truncation.cutoff, program_.truncation.branch_cutoff) *
                        std::sqrt(static_cast<double>(term_count));
-  if (step.ends_pass)
-    scales.parameter_sensitivities =
-        compute_parameter_sensitivities(program_, terms_.context.pool.get_cancellation_flag());
+  if (!step.ends_pass) return;
+  scales.parameter_sensitivities =
+      compute_parameter_sensitivities(program_, terms_.context.pool.get_cancellation_flag());
+  if (!program_.shifted_states) return;
+  // The derivative by an angle of the preparation is half the difference of two values.
+  for (const std::vector<ParameterTerm>& parameter_terms : program_.shifted_states->parameter_terms) {
+    for (const ParameterTerm& term : parameter_terms)
+      scales.parameter_sensitivities[term.parameter] += std::abs(term.scale);
+  }
 }
 
 void ErrorScaleRecorder::add_dropped_tangents(size_t parameter, WideFixedPoint local_norm) {

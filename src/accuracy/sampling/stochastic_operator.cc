@@ -209,12 +209,7 @@ std::vector<RandomCoefficient> StochasticOperator::evaluate_terms(const Evaluato
   PauliString string;
   for (const Term& term : list_.terms) {
     const std::span<const Mode> modes = list_.get_modes(term);
-    const auto passes_checks = [&](const std::vector<uint64_t>& checks) {
-      uint64_t parities = 0;
-      for (const Mode mode : modes) parities ^= checks[mode];
-      return parities == 0;
-    };
-    if (std::ranges::none_of(evaluator.get_shared_checks_by_mode(), passes_checks)) continue;
+    if (!evaluator.may_have_value(modes)) continue;
     check_cancellation(cancelled_);
     std::ranges::fill(expectations, 0);
     evaluator.add_image_expectations(modes, string, expectations);

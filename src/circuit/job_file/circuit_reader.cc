@@ -37,6 +37,7 @@ class CircuitReader {
         qasm_context_{options},
         angle_checker_(job.parameter_points) {
     if (!options.precedes_version_5()) qasm_context_.angle_checker = &angle_checker_;
+    if (!options.stores_qasm_gates) qasm_context_.omitted_scale_sums = &omitted_scale_sums_;
     qasm_context_.find_parameter = [&parameters](const std::string& name) { return parameters.find_parameter(name); };
     if (const auto values = get_fixed_parameter_values(root, job); !values.empty())
       qasm_context_.parameter_values = values;
@@ -78,6 +79,7 @@ class CircuitReader {
 
   // An upper bound on the memory of the OpenQASM gates that have been read, stored or not.
   [[nodiscard]] uint64_t get_qasm_byte_count() const { return qasm_context_.byte_count; }
+  [[nodiscard]] const ScaleSumBounds& get_omitted_scale_sums() const { return omitted_scale_sums_; }
 
  private:
   QasmCircuit read_qasm_file(const std::string& key, const JsonField& field) {
@@ -102,6 +104,7 @@ class CircuitReader {
   QasmFiles* qasm_files_;
   QasmContext qasm_context_;
   AngleChecker angle_checker_;
+  ScaleSumBounds omitted_scale_sums_;
 };
 
 // A reset at the start of a circuit has no effect on a qubit that is 0 in every initial state. Without it, the circuit
@@ -133,6 +136,24 @@ Circuit read_preparation(const JsonField& root, ParseOptions options, ParameterT
   return CircuitReader(root, options, parameters, qasm_files, job).read_circuit("prepare", job.qubit_count);
 }
 
+// Returns Circuit::scale_sum_bounds. `step_sums` has the gates that one repetition of `job` does not store.
+std::vector<double> bound_scale_sums(const Job& job, const std::optional<Circuit>& preparation,
+                                     const StepSequence& steps, bool has_time_dependence, ScaleSumBounds step_sums) {
+  ScaleSumBounds single_sums;
+  if (preparation) single_sums.add_layers(preparation->layers);
+  if (has_time_dependence) {
+    for (size_t step = 0; step < job.circuit.repeat; ++step) single_sums.add_layers(steps.make_step(step));
+  } else {
+    step_sums.add_layers(job.circuit.layers);
+  }
+  std::vector<double> bounds(job.parameter_names.size());
+  for (size_t parameter = 0; parameter < bounds.size(); ++parameter) {
+    bounds[parameter] =
+        single_sums.get_bound(parameter) + static_cast<double>(job.circuit.repeat) * step_sums.get_bound(parameter);
+  }
+  return bounds;
+}
+
 }  // namespace
 
 std::string QasmFiles::embed_texts(std::string job_text) const {
@@ -150,6 +171,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   const auto prepare = root.find_member("prepare");
   const JsonField field = root.get_member(root.select_key({"circuit", "model"}));
   std::optional<ModelDynamics> dynamics;
+  ScaleSumBounds omitted_scale_sums;
   StepSequence steps{.make_step = [&](size_t /*step*/) { return job.circuit.layers; }};
   if (root.find_member("model")) {
     std::ignore = root.select_key({"model", "qubits"});
@@ -165,6 +187,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
     job.qubit_count = root.get_member("qubits").get_integer<uint32_t>(1, kMaxQubitCount);
     CircuitReader reader(root, options, parameters, qasm_files, job);
     job.circuit = reader.read_circuit("circuit", job.qubit_count);
+    omitted_scale_sums = reader.get_omitted_scale_sums();
     if (!options.stores_qasm_gates && !options.precedes_version_5()) {
       steps.max_omitted_byte_count = reader.get_qasm_byte_count();
       steps.restore_gates = [&] {
@@ -220,6 +243,12 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
         "together are within the limits on their tables and operations; list the "
         "steps that you need in \"output_steps\", for one propagation each");
   }
+  // A stored result keeps the bars of its release.
+  std::vector<double> scale_sum_bounds;
+  if (has_gradient && job.circuit.norm_error + job.circuit.constant_norm_error > 0 && options.arithmetic_version >= 9) {
+    scale_sum_bounds = bound_scale_sums(job, preparation, steps, dynamics && dynamics->has_time_dependence,
+                                        std::move(omitted_scale_sums));
+  }
   if (preparation || has_separate_steps) {
     const double norm_error =
         job.circuit.constant_norm_error + static_cast<double>(job.circuit.repeat) * job.circuit.norm_error;
@@ -229,6 +258,7 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   } else {
     job.time_step = steps.time_step;
   }
+  job.circuit.scale_sum_bounds = std::move(scale_sum_bounds);
   if (!options.precedes_version_5()) {
     if (const auto message = AngleChecker(job.parameter_points).find_error(job.circuit)) field.throw_error(*message);
   }

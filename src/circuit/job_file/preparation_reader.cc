@@ -3,47 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
-#include "circuit/model/angle_limit.h"
+#include "circuit/states/parametric_preparation.h"
 
 namespace paulimesh {
 namespace {
 
-std::optional<std::vector<Rotation>> list_constant_rotations(const Circuit& circuit,
-                                                             std::span<const double> parameter_values) {
-  std::vector<Rotation> rotations;
-  for (const std::vector<Gate>& layer : circuit.layers) {
-    for (const Gate& gate : layer) {
-      const auto* unitary = std::get_if<UnitaryGate>(&gate);
-      if (unitary == nullptr) return std::nullopt;
-      for (const Rotation& rotation : unitary->rotations) {
-        if (!rotation.parameter_terms.empty() && parameter_values.empty()) return std::nullopt;
-        double angle = rotation.constant;
-        for (const ParameterTerm& term : rotation.parameter_terms)
-          angle += term.scale * parameter_values[term.parameter];
-        if (!(std::abs(angle) <= kMaxAngleMagnitude)) return std::nullopt;
-        rotations.push_back({rotation.generator, angle, {}});
-      }
-    }
-  }
-  return rotations;
-}
-
-bool prepare_states(std::span<const InitialState> states, std::span<const Rotation> rotations, StateForm form,
-                    Job& job) {
-  double operation_count = 0;
-  uint64_t byte_count = 0;
-  for (const InitialState& state : states) {
-    auto prepared = prepare_state(state.recipe ? *state.recipe : StateRecipe{list_bloch_vectors(state.symbols)},
-                                  rotations, job.qubit_count, form, operation_count);
-    if (prepared != nullptr) byte_count += prepared->get_byte_count();
-    if (prepared == nullptr || byte_count > kMaxPreparedStateBytes) {
-      job.prepared_states.clear();
-      return false;
-    }
-    job.prepared_states.push_back(std::move(prepared));
-  }
+bool set_prepared_states(std::span<const InitialState> states, std::span<const Rotation> rotations,
+                         std::span<const StateForm> forms, Job& job) {
+  job.prepared_states = prepare_states(states, rotations, forms, job.qubit_count);
+  if (job.prepared_states.empty()) return false;
   job.initial_states.assign(states.size(), std::string(job.qubit_count, 'm'));
   return true;
 }
@@ -56,16 +26,20 @@ bool set_initial_states(const JsonField& root, std::span<const InitialState> sta
     const std::optional<StateRecipe>& recipe = states[index].recipe;
     if (recipe && recipe->thermal_summary) job.thermal_states.push_back(*recipe->thermal_summary);
   }
-  if (preparation != nullptr) {
-    const auto rotations = list_constant_rotations(*preparation, fixed_parameter_values);
-    if (rotations && prepare_states(states, *rotations, StateForm::kTables, job)) return true;
+  const std::span<const StateForm> table_form = std::span(kStateForms).first(1);
+  if (auto rotations = preparation != nullptr ? list_rotations(*preparation) : std::nullopt) {
     // A stored job of an earlier arithmetic is read with the circuit that computed it.
-    if (rotations && !options.precedes_version_7() && prepare_states(states, *rotations, StateForm::kCompact, job))
-      return true;
+    if (const auto bound_rotations = bind_parameters(*rotations, fixed_parameter_values)) {
+      if (set_prepared_states(states, *bound_rotations, options.precedes_version_7() ? table_form : kStateForms, job))
+        return true;
+    } else if (options.arithmetic_version >= 9 && options.stores_qasm_gates) {
+      job.parametric_preparation = std::make_shared<const ParametricPreparation>(ParametricPreparation{
+          {states.begin(), states.end()}, std::move(*rotations), preparation->layers.size(), job.circuit.has_layers});
+    }
   }
   if (std::ranges::none_of(states, [](const InitialState& state) { return state.recipe.has_value(); })) {
     for (const InitialState& state : states) job.initial_states.push_back(state.symbols);
-  } else if (!prepare_states(states, {}, StateForm::kTables, job)) {
+  } else if (!set_prepared_states(states, {}, table_form, job)) {
     root.throw_error(fmt::format("the {} prepared states exceed the limit of {} bytes or {} operations", states.size(),
                                  kMaxPreparedStateBytes, kMaxPreparationOperationCount));
   }

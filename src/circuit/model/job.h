@@ -60,6 +60,9 @@ struct Circuit {
   // The field `norm_error`: a bound on the distance in operator norm between one repetition and what it approximates.
   double norm_error = 0;
   double constant_norm_error = 0;  // That of the preparation, and of all repetitions if they are unrolled.
+  // [parameter]: at least the sum of the magnitudes of its scales in the preparation and in all repetitions. It is
+  // empty without a gradient or without those errors.
+  std::vector<double> scale_sum_bounds{};
 };
 
 inline bool contains_noise(const std::vector<Gate>& layer) {
@@ -160,6 +163,8 @@ struct CheckpointSettings {
 inline constexpr uint32_t kArithmeticVersion = 9;
 
 class PreparedState;
+struct ParametricPreparation;
+struct ShiftedStates;
 
 // A validated job file.
 struct Job {
@@ -174,6 +179,9 @@ struct Job {
   std::vector<std::string> initial_states;  // Character k is qubit k, one of "01+-rl".
   // Empty, or one for each entry of `initial_states`, which is then only a placeholder.
   std::vector<std::shared_ptr<const PreparedState>> prepared_states;
+  // If set, select_point_circuit prepares the states of each point, and with a gradient their `shifted_states`.
+  std::shared_ptr<const ParametricPreparation> parametric_preparation;
+  std::shared_ptr<const ShiftedStates> shifted_states;
   std::vector<ThermalStateSummary> thermal_states;  // Empty, or one for every kThermalChainCount initial states.
   std::vector<Truncation> truncations;              // One for each cutoff.
   std::optional<double> convergence_tolerance;

@@ -22,8 +22,12 @@ constexpr uint64_t kListBytesPerGate = 2 * sizeof(UnitaryGate) + sizeof(Gate);
 
 }  // namespace
 
-GateCollector::GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker)
-    : max_stored_bytes_(max_stored_bytes), angle_checker_(angle_checker), outputs_{{{}, rotation_count}} {}
+GateCollector::GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker,
+                             ScaleSumBounds* scale_sums)
+    : max_stored_bytes_(max_stored_bytes),
+      angle_checker_(angle_checker),
+      scale_sums_(scale_sums),
+      outputs_{{{}, rotation_count}} {}
 
 void GateCollector::check_rotations(uint64_t count) const {
   if (outputs_.size() > 1) return check_modified_rotation_count(static_cast<double>(block_rotation_count_ + count));
@@ -42,6 +46,7 @@ void GateCollector::append_gate(UnitaryGate gate, uint64_t rotation_count) {
   if (!is_in_block && angle_checker_ != nullptr) {
     resolve_angle_reductions(gate);
     if (const auto message = angle_checker_->find_error(gate)) throw QasmError(*message);
+    if (scale_sums_ != nullptr) scale_sums_->add_gate(gate);
   }
   if (!is_in_block) byte_count_ += kListBytesPerGate + count_gate_bytes(gate);
   if (is_in_block || has_all_gates()) {

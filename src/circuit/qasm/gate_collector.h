@@ -5,6 +5,7 @@
 
 #include "circuit/model/angle_limit.h"
 #include "circuit/model/job.h"
+#include "circuit/model/parameter_scales.h"
 #include "circuit/qasm/gate_modifiers.h"
 
 namespace paulimesh::qasm {
@@ -19,8 +20,9 @@ class GateCollector {
   };
 
   // Beyond `max_stored_bytes`, all gates are discarded and only measured. `rotation_count` is that of earlier programs.
-  // `angle_checker` may be null.
-  GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker);
+  // `angle_checker` and `scale_sums` receive all gates of the circuit, and may be null.
+  GateCollector(uint64_t max_stored_bytes, uint64_t rotation_count, AngleChecker* angle_checker,
+                ScaleSumBounds* scale_sums);
 
   // `rotation_count` is what the gate counts for limits: that of its decomposition with generic angles.
   void append_gate(UnitaryGate gate, uint64_t rotation_count);
@@ -52,6 +54,7 @@ class GateCollector {
 
   uint64_t max_stored_bytes_;
   AngleChecker* angle_checker_;
+  ScaleSumBounds* scale_sums_;
   uint64_t byte_count_ = 0;
   uint64_t block_rotation_count_ = 0;  // Of all open blocks.
   std::vector<Output> outputs_;        // The circuit, then the open blocks.

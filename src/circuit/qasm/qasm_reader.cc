@@ -59,7 +59,7 @@ class ProgramRun {
   ProgramRun(const QasmContext& context, uint64_t max_stored_bytes)
       : context_(&context),
         step_count_(context.step_count),
-        gates_(max_stored_bytes, context.rotation_count, context.angle_checker) {}
+        gates_(max_stored_bytes, context.rotation_count, context.angle_checker, context.omitted_scale_sums) {}
 
   void execute_program(std::string_view text, std::string_view source_name, InputHandling input_handling) {
     text = remove_byte_order_mark(text);

@@ -10,6 +10,7 @@
 
 #include "circuit/model/angle_limit.h"
 #include "circuit/model/job.h"
+#include "circuit/model/parameter_scales.h"
 #include "circuit/model/parse_options.h"
 
 namespace paulimesh {
@@ -21,9 +22,10 @@ struct QasmContext {
   std::function<std::optional<uint32_t>(const std::string& name)> find_parameter{};
   // Set if the job needs the circuit at only this point. A program may then be nonlinear in its inputs.
   std::optional<std::span<const double>> parameter_values{};
-  AngleChecker* angle_checker = nullptr;  // Also sees the gates that are not stored.
-  bool allows_measurements = true;        // False if further gates follow the program.
-  uint64_t max_byte_count = UINT64_MAX;   // For the gates of all programs.
+  AngleChecker* angle_checker = nullptr;         // Also sees the gates that are not stored.
+  ScaleSumBounds* omitted_scale_sums = nullptr;  // Receives the gates unless `options` stores them.
+  bool allows_measurements = true;               // False if further gates follow the program.
+  uint64_t max_byte_count = UINT64_MAX;          // For the gates of all programs.
   // The totals so far, which count against the limits.
   uint64_t byte_count = 0;
   uint64_t rotation_count = 0;

@@ -81,7 +81,12 @@ struct Cluster {
     }
   }
 
-  void find_bases() {
+  void find_bases(StateForm form) {
+    if (amplitudes && form == StateForm::kVectors) {
+      while (basis.size() < 2 * qubits.size()) basis.push_back(LocalString{1} << basis.size());
+      dominant_basis = basis;
+      return;
+    }
     if (amplitudes) table = amplitudes->compute_magnitude_table();
     for (LocalString string = 0; string < table.size(); ++string) {
       if (std::abs(table[string]) < kMinMagnitude) {
@@ -105,7 +110,7 @@ class ClusterState : public PreparedState {
  public:
   // `roots` has the same entry for the qubits of one cluster. `uses_amplitudes` is indexed by root.
   ClusterState(std::span<const uint32_t> roots, const std::vector<bool>& uses_amplitudes,
-               std::span<const BlochVector> bloch_vectors, std::span<const Rotation> rotations)
+               std::span<const BlochVector> bloch_vectors, std::span<const Rotation> rotations, StateForm form)
       : members_(roots.size()) {
     for (uint32_t qubit = 0; qubit < roots.size(); ++qubit) {
       if (roots[qubit] == qubit) clusters_.push_back({{}, {1}, {}, {}});
@@ -122,7 +127,7 @@ class ClusterState : public PreparedState {
       clusters_[members_[rotation.generator[0].qubit].cluster].apply_rotation(generator, rotation.constant);
     }
     for (Cluster& cluster : clusters_) {
-      cluster.find_bases();
+      cluster.find_bases(form);
       has_small_values_ = has_small_values_ || cluster.dominant_basis.size() < cluster.basis.size();
     }
   }
@@ -211,7 +216,7 @@ std::shared_ptr<const PreparedState> make_cluster_state(std::span<const BlochVec
     }
   }
   std::vector<uint32_t> qubit_counts(roots.size());
-  std::vector<bool> uses_amplitudes(roots.size(), form == StateForm::kCompact);
+  std::vector<bool> uses_amplitudes(roots.size(), form != StateForm::kTables);
   for (uint32_t qubit = 0; qubit < roots.size(); ++qubit) {
     ++qubit_counts[roots[qubit]];
     if (!is_pure_state(bloch_vectors[qubit])) uses_amplitudes[roots[qubit]] = false;
@@ -223,7 +228,7 @@ std::shared_ptr<const PreparedState> make_cluster_state(std::span<const BlochVec
     if (qubit_count < kMinVectorQubitCount || qubit_count > kMaxVectorQubitCount) uses_amplitudes[root] = false;
     const double table_size = std::ldexp(1.0, static_cast<int>(2 * qubit_count));
     stored_counts[root] = uses_amplitudes[root] ? 2U << qubit_count : table_size;
-    work += 8 * table_size;
+    work += 8 * (form == StateForm::kVectors ? stored_counts[root] : table_size);
   }
   const double entry_count = std::accumulate(stored_counts.begin(), stored_counts.end(), 0.0);
   for (const Rotation& rotation : rotations) work += 1000 + stored_counts[roots[rotation.generator[0].qubit]];
@@ -231,7 +236,7 @@ std::shared_ptr<const PreparedState> make_cluster_state(std::span<const BlochVec
     return nullptr;
   }
   operation_count += work;
-  return std::make_shared<ClusterState>(roots, uses_amplitudes, bloch_vectors, rotations);
+  return std::make_shared<ClusterState>(roots, uses_amplitudes, bloch_vectors, rotations, form);
 }
 
 }  // namespace paulimesh

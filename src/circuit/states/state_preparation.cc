@@ -81,8 +81,8 @@ std::shared_ptr<const PreparedState> prepare_state(const StateRecipe& recipe, st
   if (recipe.sampled_state && !inner_rotations.empty()) return nullptr;
   std::shared_ptr<const PreparedState> state = recipe.sampled_state;
   const bool is_product = state == nullptr && recipe.correlations.empty();
-  if (is_product && form == StateForm::kTables)
-    state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count);
+  if (is_product && form != StateForm::kCompact)
+    state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count, form);
   if (state == nullptr) state = make_gaussian_state(recipe, inner_rotations, qubit_count, operation_count);
   if (state == nullptr && is_product && form == StateForm::kCompact)
     state = make_cluster_state(recipe.bloch_vectors, inner_rotations, operation_count, form);

@@ -45,6 +45,9 @@ enum class StateForm : uint8_t {
   // A state is Gaussian if possible. Otherwise a large pure cluster is a state vector, which is far smaller than its
   // table and faster to rotate.
   kCompact,
+  // A large pure cluster is a state vector whose parities are all 0, since finding them takes as long as a table. It
+  // suits a single evaluation, and no error bars.
+  kVectors,
 };
 
 // The symbols are those of Job::initial_states.

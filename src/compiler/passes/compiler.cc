@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "circuit/model/correlator.h"
-#include "circuit/model/point_circuit.h"
 #include "circuit/model/run_settings.h"
 #include "circuit/sites/site_class.h"
+#include "circuit/states/point_circuit.h"
 #include "compiler/passes/path_selection.h"
 #include "compiler/passes/repetition_compiler.h"
 #include "compiler/passes/repetition_plan.h"
@@ -63,6 +63,7 @@ Program compile_program(const Job& job, const RunSelection& selection) {
   const SiteClass* site_class = job.observables.at(selection.observable).site_class.get();
   program.initial_states = site_class != nullptr ? site_class->initial_states : job.initial_states;
   program.prepared_states = site_class != nullptr ? site_class->prepared_states : job.prepared_states;
+  program.shifted_states = job.shifted_states;
   program.correlator = job.observables.at(selection.observable).correlator;
   const uint32_t tag_count = program.correlator ? program.correlator->get_tag_count() : 0;
   for (std::string& state : program.initial_states) state.append(tag_count, '0');

@@ -172,6 +172,14 @@ std::vector<std::vector<uint64_t>> Evaluator::list_image_checks(const std::vecto
   return check_sets;
 }
 
+bool Evaluator::may_have_value(std::span<const Mode> modes) const {
+  return std::ranges::any_of(shared_checks_, [&](const std::vector<uint64_t>& checks) {
+    uint64_t parities = 0;
+    for (const Mode mode : modes) parities ^= checks[mode];
+    return parities == 0;
+  });
+}
+
 void Evaluator::add_expectations(const PauliString& string, std::span<double> sums) const {
   if (diagonal_states_) return diagonal_states_->add_expectations(string, sums);
   for (size_t state = 0; state < sums.size(); ++state) sums[state] += get_expectation(string, state);

@@ -35,6 +35,8 @@ class Evaluator {
   [[nodiscard]] const std::vector<std::vector<uint64_t>>& get_dominant_checks_by_mode() const {
     return dominant_checks_by_mode_;
   }
+  // Returns false only if `modes` and its images have the value 0 in all states.
+  [[nodiscard]] bool may_have_value(std::span<const Mode> modes) const;
   // Returns 1, -1 or 0 for a product of Pauli eigenstates. The phase of `string` is 0 or 2.
   [[nodiscard]] double get_expectation(const PauliString& string, size_t state_index) const;
   // Adds the value of `string` in each state to `sums`.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "circuit/states/initial_state.h"
+
+namespace paulimesh {
+
+using PreparedStates = std::vector<std::shared_ptr<const PreparedState>>;
+
+// The forms in which a job's states are tried.
+inline constexpr std::array kStateForms = {StateForm::kTables, StateForm::kCompact};
+
+// The derivative of a value by the angle of a rotation is half the difference of its values with that angle shifted by
+// pi/2 and by -pi/2.
+struct ShiftedStates {
+  std::vector<std::vector<ParameterTerm>> parameter_terms;  // Of each rotation that has any.
+  PreparedStates states;                                    // [rotation][0 for pi/2, 1 for -pi/2][initial state]
+};
+
+// A unitary `prepare` whose parameters vary. Its gates are also the first layers of Job::circuit, for the points whose
+// states have no efficient form.
+struct ParametricPreparation {
+  std::vector<InitialState> states;
+  std::vector<Rotation> rotations;
+  size_t layer_count = 0;
+  bool circuit_has_layers = true;  // Circuit::has_layers without the preparation.
+};
+
+// Returns the rotations of `circuit`, or nothing if it has noise.
+std::optional<std::vector<Rotation>> list_rotations(const Circuit& circuit);
+
+// Returns `rotations` with constant angles, or nothing if `parameter_values` is empty although one has parameters, or
+// if an angle exceeds kMaxAngleMagnitude.
+std::optional<std::vector<Rotation>> bind_parameters(std::span<const Rotation> rotations,
+                                                     std::span<const double> parameter_values);
+
+// Returns each of `states` after the constant `rotations`, in the first of `forms` that all have within the limits on
+// their bytes and operations. It is empty if there is no such form.
+PreparedStates prepare_states(std::span<const InitialState> states, std::span<const Rotation> rotations,
+                              std::span<const StateForm> forms, uint32_t qubit_count);
+
+// Returns null unless all shifted states have an efficient form, and together are within the same limits.
+// `bound_rotations` are those of `preparation` at one parameter point.
+std::shared_ptr<const ShiftedStates> prepare_shifted_states(const ParametricPreparation& preparation,
+                                                            std::vector<Rotation> bound_rotations,
+                                                            uint32_t qubit_count);
+
+}  // namespace paulimesh

@@ -1,0 +1,104 @@
+"""A `prepare` with parameters is as exact in a sweep or a gradient as in a job with one point (bug 248)."""
+
+import random
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pytest
+
+Job = dict[str, Any]
+RunJob = Callable[..., dict[str, Any]]
+
+PARAMETER_POINT = {"a": 0.5, "b": -0.8, "c": 0.0}
+
+
+def build_ring_job(seed: int, qubit_count: int = 6) -> Job:
+    """The circuit is symmetric and has no parameter `b`. The preparation has no symmetry."""
+    rng = random.Random(seed)
+    bonds = [(qubit, (qubit + 1) % qubit_count) for qubit in range(qubit_count)]
+    preparation: list[Job] = [{"pauli": f"Y{qubit}", "angle": rng.uniform(0, 3)} for qubit in range(qubit_count)]
+    preparation += [
+        {"pauli": f"{rng.choice('XY')}{first} Z{second}", "parameter": "abc"[first % 3], "scale": rng.uniform(-2, 2)}
+        for first, second in bonds
+    ]
+    layers = [
+        [{"pauli": f"Z{first} Z{second}", "angle": 0.3} for first, second in bonds],
+        [{"pauli": f"X{qubit}", "parameter": "a"} for qubit in range(qubit_count)],
+    ]
+    return {
+        "qubits": qubit_count,
+        "prepare": {"gates": [*preparation, {"gate": "cx", "qubits": [0, 3]}]},
+        "circuit": {"layers": layers * 3},
+        "initial_states": ["0" * qubit_count, "01+-r1".ljust(qubit_count, "l")],
+        "observable": [{"pauli": f"Z{qubit}", "coefficient": 1 / qubit_count} for qubit in range(qubit_count)],
+        "parameters": [PARAMETER_POINT],
+    }
+
+
+def get_final_values(point: dict[str, Any]) -> list[float]:
+    return [values[-1] for values in point["values"]]
+
+
+def compute_difference_quotients(run_job: RunJob, job: Job, name: str) -> Any:
+    step = 1e-5
+    points = [PARAMETER_POINT | {name: PARAMETER_POINT[name] + shift} for shift in (step, -step)]
+    upper, lower = (get_final_values(run_job(job | {"parameters": [point]})["points"][0]) for point in points)
+    return np.subtract(upper, lower) / (2 * step)
+
+
+@pytest.mark.parametrize("fields", [{"parameters": [{"a": 0.5}, {"a": 0.6}]}, {"gradient": True}])
+def test_second_point_or_gradient_changes_no_value_of_a_prepared_state(run_job: RunJob, fields: Job) -> None:
+    job = {
+        "qubits": 2,
+        "prepare": {"gates": [{"pauli": "Z0 Z1", "parameter": "a"}]},
+        "circuit": {"gates": [{"pauli": "X1", "angle": 0.1}]},
+        "initial_states": ["+0"],
+        "observable": [{"pauli": "Y0", "coefficient": 1}],
+        "parameters": [{"a": 0.5}],
+        "truncation": {"cutoff": 0, "max_weight": 1},
+    }
+    expected = run_job(job)["points"][0]["values"][0][0]
+    assert run_job(job | fields)["points"][0]["values"][0][0] == pytest.approx(expected, abs=1e-12)
+
+
+@pytest.mark.parametrize("truncation", [{"cutoff": 1e-2}, {"cutoff": 0, "max_weight": 2}], ids=str)
+def test_points_of_a_sweep_equal_separate_jobs(run_job: RunJob, truncation: Job) -> None:
+    job = build_ring_job(1) | {"truncation": truncation}
+    points = [PARAMETER_POINT, {"a": 0.2, "b": np.pi / 2, "c": 0.4}]
+    expected = [run_job(job | {"parameters": [point]})["points"][0] for point in points]
+    assert run_job(job | {"parameters": points})["points"] == expected
+
+
+@pytest.mark.parametrize("symmetry", [True, False])
+@pytest.mark.parametrize("truncation", [{"cutoff": 0}, {"cutoff": 1e-9}, {"cutoff": 0, "max_weight": 2}], ids=str)
+def test_gradient_is_the_derivative_of_separate_jobs(run_job: RunJob, truncation: Job, symmetry: bool) -> None:
+    job = build_ring_job(2) | {"truncation": truncation, "symmetry": symmetry}
+    (point,) = run_job(job | {"gradient": True})["points"]
+    assert get_final_values(point) == pytest.approx(get_final_values(run_job(job)["points"][0]), abs=1e-7)
+    for name in PARAMETER_POINT:
+        derivatives = [gradient[name] for gradient in point["gradients"]]
+        assert derivatives == pytest.approx(compute_difference_quotients(run_job, job, name), abs=1e-6)
+
+
+def test_large_cluster_has_the_values_and_derivatives_of_separate_jobs(run_job: RunJob) -> None:
+    job = build_ring_job(4, qubit_count=8) | {"truncation": {"cutoff": 0, "max_weight": 2}}
+    (point,) = run_job(job | {"gradient": True})["points"]
+    assert get_final_values(point) == pytest.approx(get_final_values(run_job(job)["points"][0]), abs=1e-12)
+    derivatives = [gradient["b"] for gradient in point["gradients"]]
+    assert derivatives == pytest.approx(compute_difference_quotients(run_job, job, "b"), abs=1e-6)
+
+
+def test_exported_operator_of_a_point_equals_that_of_a_separate_job(run_job: RunJob) -> None:
+    job = build_ring_job(1) | {"truncation": {"cutoff": 1e-2}}
+    sweep = job | {"parameters": [PARAMETER_POINT | {"a": 0.2}, PARAMETER_POINT]}
+    assert run_job(sweep, "--point", 1, subcommand="export") == run_job(job, subcommand="export")
+
+
+def test_bars_cover_the_derivatives_of_the_preparation(run_job: RunJob) -> None:
+    job = build_ring_job(3) | {"gradient": True}
+    (expected,) = run_job(job | {"truncation": {"cutoff": 0}})["points"]
+    point = run_job(job | {"truncation": {"cutoff": [1e-3, 2e-3, 4e-3]}})["points"][0]
+    for state, gradient in enumerate(point["gradients"]):
+        for name, derivative in gradient.items():
+            assert abs(derivative - expected["gradients"][state][name]) <= point["gradient_errors"][state][name]
