@@ -85,50 +85,63 @@ PAULIMESH_INLINE Lanes convert_lanes(const LaneVectors& vectors) {
   return lanes;
 }
 
-// Computes the sums of `run`, whose steps start at `step`. `kStepCount` is that of `run`, or 0 for any.
-template <uint32_t kStepCount>
-PAULIMESH_INLINE void compute_sums(PartitionProgram::Run run, const PartitionProgram::Step* step,
-                                   const LaneVectors* slots, LaneVectors* output) {
-  const auto compute_step = [base = reinterpret_cast<const std::byte*>(slots)](const PartitionProgram::Step& operands,
-                                                                               size_t part) {
-    const uint64_t indices = load_indices<uint64_t>(&operands);
-    const auto load_operand = [&](size_t operand) {
-      constexpr size_t kIndexBytes = sizeof(LaneVectors) / PartitionProgram::kSlotScale;
-      return load_value<Floats>(base + get_index(indices, operand) * kIndexBytes + part * kVectorBytes);
-    };
-    return load_operand(0) * load_operand(1) - load_operand(2) * load_operand(3);
+// Computes the sums of `run`, `kSumCount` at a time, and returns the end of its operands. `kStepCount` is that of
+// `run`, or 0 for any.
+template <size_t kSumCount, uint32_t kStepCount>
+PAULIMESH_INLINE const uint16_t* compute_sums(PartitionProgram::Run run, const uint16_t* operands,
+                                              const LaneVectors* slots, LaneVectors* output) {
+  constexpr size_t kProductOperandCount = kSumCount + 1;
+  std::array<LaneVectors, kSumCount> sums;
+  const auto add_step = [&](bool is_first) PAULIMESH_INLINE_LAMBDA {
+    const uint64_t first_indices = load_indices<uint64_t>(operands);
+    const uint64_t last_indices = kSumCount == 2 ? load_indices<uint32_t>(operands + 4) : 0;
+    operands += 2 * kProductOperandCount;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kLanePartCount; ++part) {
+      const auto load_operand = [&](size_t operand) PAULIMESH_INLINE_LAMBDA {
+        constexpr size_t kIndexBytes = sizeof(LaneVectors) / PartitionProgram::kSlotScale;
+        const size_t index = get_index(operand < 4 ? first_indices : last_indices, operand % 4);
+        return load_value<Floats>(reinterpret_cast<const std::byte*>(slots) + index * kIndexBytes +
+                                  part * kVectorBytes);
+      };
+      const Floats added = load_operand(0);
+      const Floats subtracted = load_operand(kProductOperandCount);
+#pragma GCC unroll 2
+      for (size_t sum = 0; sum < kSumCount; ++sum) {
+        const Floats step = added * load_operand(1 + sum) - subtracted * load_operand(kProductOperandCount + 1 + sum);
+        sums[sum].parts[part] = is_first ? step : sums[sum].parts[part] + step;
+      }
+    }
   };
   const uint32_t step_count = kStepCount != 0 ? kStepCount : run.step_count;
-  for (const LaneVectors* end = output + run.sum_count; output != end; ++output, step += step_count) {
-    std::array<Floats, kLanePartCount> sum;
+  for (const LaneVectors* end = output + run.sum_count; output != end; output += kSumCount) {
+    add_step(true);
 #pragma GCC unroll 4
-    for (size_t part = 0; part < kLanePartCount; ++part) sum[part] = compute_step(*step, part);
-#pragma GCC unroll 4
-    for (size_t index = 1; index < step_count; ++index) {
-#pragma GCC unroll 4
-      for (size_t part = 0; part < kLanePartCount; ++part) sum[part] += compute_step(step[index], part);
-    }
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kLanePartCount; ++part) output->parts[part] = sum[part];
+    for (size_t index = 1; index < step_count; ++index) add_step(false);
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kSumCount * kLanePartCount; ++index)
+      output[index / kLanePartCount].parts[index % kLanePartCount] =
+          sums[index / kLanePartCount].parts[index % kLanePartCount];
   }
+  return operands;
+}
+
+template <size_t kSumCount>
+PAULIMESH_INLINE const uint16_t* compute_run(PartitionProgram::Run run, const uint16_t* operands,
+                                             const LaneVectors* slots, LaneVectors* output) {
+  if (run.step_count == 1) return compute_sums<kSumCount, 1>(run, operands, slots, output);
+  if (run.step_count == 2) return compute_sums<kSumCount, 2>(run, operands, slots, output);
+  if (run.step_count == 3) return compute_sums<kSumCount, 3>(run, operands, slots, output);
+  if (run.step_count == 4) return compute_sums<kSumCount, 4>(run, operands, slots, output);
+  return compute_sums<kSumCount, 0>(run, operands, slots, output);
 }
 
 // Computes the sums of `program` into the slots from `output` on.
 inline void run_steps(const PartitionProgram& program, const LaneVectors* slots, LaneVectors* output) {
-  const PartitionProgram::Step* step = program.steps.data();
+  const uint16_t* operands = program.operands.data();
   for (const PartitionProgram::Run run : program.runs) {
-    if (run.step_count == 1) {
-      compute_sums<1>(run, step, slots, output);
-    } else if (run.step_count == 2) {
-      compute_sums<2>(run, step, slots, output);
-    } else if (run.step_count == 3) {
-      compute_sums<3>(run, step, slots, output);
-    } else if (run.step_count == 4) {
-      compute_sums<4>(run, step, slots, output);
-    } else {
-      compute_sums<0>(run, step, slots, output);
-    }
-    step += size_t{run.sum_count} * run.step_count;
+    operands = run.has_shared_factors ? compute_run<2>(run, operands, slots, output)
+                                      : compute_run<1>(run, operands, slots, output);
     output += run.sum_count;
   }
 }

@@ -65,6 +65,22 @@ PAULIMESH_INLINE Words load_extended_words(const uint16_t* values) {
 #endif
 }
 
+// Calls `compute_vector(first)` for each vector of `count` elements, and `prefetch_element(index)` for each element one
+// vector later. So the cache misses overlap with the computation, while a separate loop would wait for them.
+template <typename VectorComputer, typename Prefetcher>
+PAULIMESH_INLINE void compute_and_prefetch(size_t count, const VectorComputer& compute_vector,
+                                           const Prefetcher& prefetch_element) {
+  size_t prefetched_count = 0;
+  for (size_t first = 0; first < count; first += kRealsPerVector) {
+    compute_vector(first);
+    if (first == 0) continue;
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kRealsPerVector; ++offset) prefetch_element(prefetched_count + offset);
+    prefetched_count = first;
+  }
+  for (size_t index = prefetched_count; index < count; ++index) prefetch_element(index);
+}
+
 // The searches for some keys. Each array has room for kKeyPadding further elements.
 struct Searches {
   uint64_t* patterns;  // A key whose bits in the row mask are set, apart from bit 0, which is the inverse of the key's.
@@ -78,13 +94,15 @@ PAULIMESH_INLINE void begin_searches(const BlockIndex& index, size_t count, Sear
   const Words bucket_mask = Words{} + index.get_bucket_mask();
   const Words row_mask = Words{} + index.get_row_mask();
   const Words first_bucket = Words{} + reinterpret_cast<uintptr_t>(index.get_buckets());
-  for (size_t first = 0; first < count; first += kRealsPerVector) {
+  const auto store_searches = [&](size_t first) PAULIMESH_INLINE_LAMBDA {
     const Words keys = get_keys(first);
     store_value(searches.patterns + first, (keys | row_mask) ^ (keys & 1));
     store_value(searches.buckets + first,
                 first_bucket + (keys >> BlockIndex::kIgnoredBitCount & bucket_mask) * sizeof(BlockIndex::Bucket));
-  }
-  prefetch_each(std::span(searches.buckets, count), [](BlockIndex::Position position) { return position.bucket; });
+  };
+  compute_and_prefetch(count, store_searches, [&](size_t search) PAULIMESH_INLINE_LAMBDA {
+    prefetch_address(searches.buckets[search].bucket);
+  });
 }
 
 // Returns the SignedRows of one vector of searches, from `first` on.

@@ -250,7 +250,7 @@ class MomentEvaluator final : public StringEvaluator {
     const std::span<QuartetRow> hop_sum_rows = get_hop_sum_rows(job);
     const bool is_hop_sum = job.is_hop_sum;
     const uint64_t stored_row_end = 2 * tables.quartet_cumulants.size();
-    for (size_t first = 0; first < cumulant_rows.size(); first += kRealsPerVector) {
+    const auto store_rows = [&](size_t first) PAULIMESH_INLINE_LAMBDA {
       Words rows = find_rows(index, searches, first);
       if (is_hop_sum) {
         store_value(hop_sum_rows.data() + first, QuartetRow::convert_rows(rows));
@@ -258,12 +258,13 @@ class MomentEvaluator final : public StringEvaluator {
         rows &= -((rows - stored_row_end) >> 63) | 1;
       }
       store_value(cumulant_rows.data() + first, QuartetRow::convert_rows(rows));
-    }
-    const auto prefetch_rows = [](std::span<const QuartetRow> rows, const HalfLanes* table) {
-      prefetch_each(rows, [table](const QuartetRow& row) { return row.get_values(table); });
     };
-    prefetch_rows(cumulant_rows, tables.quartet_cumulants.data());
-    if (is_hop_sum) prefetch_rows(hop_sum_rows, tables.quartet_hop_sums.data());
+    const HalfLanes* cumulants = tables.quartet_cumulants.data();
+    const HalfLanes* hop_sums = tables.quartet_hop_sums.data();
+    compute_and_prefetch(cumulant_rows.size(), store_rows, [&](size_t quartet) PAULIMESH_INLINE_LAMBDA {
+      prefetch_address(cumulant_rows[quartet].get_values(cumulants));
+      if (is_hop_sum) prefetch_address(hop_sum_rows[quartet].get_values(hop_sums));
+    });
   }
 
   void run_job(const Job& job) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <tuple>
@@ -52,10 +53,14 @@ class PartitionCompiler {
   PartitionProgram emit_program() {
     std::vector<Node*> order;
     for (Node& node : std::span(nodes_).subspan(emitted_count_)) order.push_back(&node);
-    emitted_count_ = nodes_.size();
+    std::ranges::sort(order, {}, &Node::mask);
+    for (Node* node : order) find_partner(*node);
     std::ranges::sort(order, {}, [](const Node* node) {
-      return std::tuple(node->kind, std::popcount(node->mask), node->get_step_count(), node->mask);
+      const uint32_t first_mask = node->partner != nullptr ? std::min(node->mask, node->partner->mask) : node->mask;
+      return std::tuple(node->kind, std::popcount(node->mask), node->get_step_count(), node->partner != nullptr,
+                        first_mask, node->mask);
     });
+    emitted_count_ = nodes_.size();
     PartitionProgram program;
     program.first_slot = slot_count_;
     for (Node* node : order) node->slot = std::exchange(slot_count_, slot_count_ + (node->has_negative() ? 2 : 1));
@@ -66,6 +71,7 @@ class PartitionCompiler {
       if (node->kind == NodeKind::kCumulant) emit_block(node->mask, program);
       if (node->kind >= NodeKind::kSum) emit_sum(*node, program);
     }
+    program.operands.shrink_to_fit();
     program.quartet_count = static_cast<uint32_t>(program.quartets.size());
     program.quartets.resize(program.quartet_count + kKeyPadding);
     program.quartet_masks.resize(program.quartets.size());
@@ -80,12 +86,21 @@ class PartitionCompiler {
     std::array<uint32_t, 2> nodes;
     bool negates_first = false;
   };
+  // The two factors of a product, each as twice its node, plus 1 for the node's negative.
+  using Factors = std::array<uint32_t, 2>;
   struct Node {
     NodeKind kind = NodeKind::kCumulant;
     uint32_t mask = 0;
     uint32_t slot = 0;
     std::array<std::vector<Product>, 2> products{};  // The added ones, and the subtracted ones.
+    const Node* partner = nullptr;  // The sum with which it shares factors. Valid only in its own emit_program.
 
+    // `index` is twice the step, plus 1 for its subtracted product. An absent product has the factors 0.
+    [[nodiscard]] Factors get_factors(size_t index) const {
+      if (index / 2 >= products[index % 2].size()) return {};
+      const Product& product = products[index % 2][index / 2];
+      return {2 * product.nodes[0] + (product.negates_first ? 1 : 0), 2 * product.nodes[1]};
+    }
     // The next slot then has the negative value.
     [[nodiscard]] bool has_negative() const { return kind < NodeKind::kSum && std::popcount(mask) <= 2; }
     [[nodiscard]] uint32_t get_step_count() const {
@@ -163,18 +178,54 @@ class PartitionCompiler {
     program.quartet_masks.push_back(static_cast<uint16_t>(mask));
   }
 
+  // Returns the common factor of two products and their other factors, if they have one.
+  static std::optional<std::array<uint32_t, 3>> share_factor(Factors first, Factors second) {
+    for (size_t index = 0; index < 4; ++index) {
+      if (first[index / 2] == second[index % 2])
+        return std::array{first[index / 2], first[1 - index / 2], second[1 - index % 2]};
+    }
+    return std::nullopt;
+  }
+
+  // If a position of a subsequence is replaced by one of equal charge and rank, then each product keeps either its
+  // block or its moment. Partners save a quarter of the loads, which limit the kernel.
+  void find_partner(Node& sum) {
+    if (sum.kind != NodeKind::kSum) return;
+    for (uint32_t rest = sum.mask; rest != 0 && sum.partner == nullptr; rest &= rest - 1) {
+      const uint32_t position_bit = rest & -rest;
+      for (uint32_t bit = 2 * position_bit; bit < moment_nodes_.size() && (sum.mask & bit) == 0; bit *= 2) {
+        const uint32_t other_index = moment_nodes_[sum.mask ^ position_bit ^ bit];
+        Node& other = nodes_[other_index];
+        if (other_index < emitted_count_ || other.partner != nullptr || other.get_step_count() != sum.get_step_count())
+          continue;
+        bool shares_factors = true;
+        for (size_t index = 0; shares_factors && index < size_t{2} * sum.get_step_count(); ++index)
+          shares_factors = share_factor(sum.get_factors(index), other.get_factors(index)).has_value();
+        if (!shares_factors) continue;
+        sum.partner = &other;
+        other.partner = &sum;
+        break;
+      }
+    }
+  }
+
   void emit_sum(const Node& sum, PartitionProgram& program) const {
-    const uint32_t step_count = sum.get_step_count();
-    if (program.runs.empty() || program.runs.back().step_count != step_count) program.runs.push_back({0, step_count});
+    const auto step_count = static_cast<uint16_t>(sum.get_step_count());
+    const bool has_partner = sum.partner != nullptr;
+    if (program.runs.empty() || program.runs.back().step_count != step_count ||
+        program.runs.back().has_shared_factors != has_partner)
+      program.runs.push_back({0, step_count, has_partner});
     ++program.runs.back().sum_count;
-    for (uint32_t index = 0; index < step_count; ++index) {
-      PartitionProgram::Step& step = program.steps.emplace_back();
-      for (size_t operand = 0; operand < step.size(); ++operand) {
-        const auto& products = sum.products[operand / 2];
-        if (index >= products.size()) continue;
-        const bool is_negated = products[index].negates_first && operand % 2 == 0;
-        step[operand] =
-            (nodes_[products[index].nodes[operand % 2]].slot + (is_negated ? 1 : 0)) * PartitionProgram::kSlotScale;
+    if (has_partner && sum.partner->mask < sum.mask) return;
+    const auto emit_factors = [&](std::span<const uint32_t> factors) {
+      for (const uint32_t factor : factors)
+        program.operands.push_back((nodes_[factor / 2].slot + factor % 2) * PartitionProgram::kSlotScale);
+    };
+    for (size_t index = 0; index < size_t{2} * step_count; ++index) {
+      if (!has_partner) {
+        emit_factors(sum.get_factors(index));
+      } else if (const auto factors = share_factor(sum.get_factors(index), sum.partner->get_factors(index))) {
+        emit_factors(*factors);
       }
     }
   }
@@ -220,7 +271,7 @@ const PartitionProgram& PartitionProgramCache::get_program(const ProgramShape& s
   if (!programs_.contains(shape)) {
     reservation_.set_bytes(reservation_.get_bytes() + sizeof(program) + get_byte_count(program.pairs) +
                            get_byte_count(program.quartets) + get_byte_count(program.quartet_masks) +
-                           get_byte_count(program.steps) + get_byte_count(program.runs));
+                           get_byte_count(program.operands) + get_byte_count(program.runs));
   }
   return programs_.try_emplace(shape, std::move(program)).first->second;
 }

@@ -44,12 +44,14 @@ struct ProgramShape {
 // `first_slot` on come the cumulants of `pairs` and `quartets`, with kHopSum their hop sums too, and then the sums.
 // Each pair is followed by its negative.
 struct PartitionProgram {
-  // Adds slots[0] x slots[1] - slots[2] x slots[3]. Indices are multiplied by kSlotScale.
-  using Step = std::array<uint16_t, 4>;
-  // Consecutive sums with equally many steps.
+  // Consecutive sums with equally many steps. A step adds one product of two slots and subtracts another, and has
+  // their four indices in `operands`.
   struct Run {
     uint32_t sum_count = 0;
-    uint32_t step_count = 0;
+    uint16_t step_count = 0;
+    // If set, two sums at a time have a common factor in each product, which is loaded once. A step of both then has
+    // six indices: for each product the common factor, and the other factors of the first sum and of the second.
+    bool has_shared_factors = false;
   };
   // An address is then a base plus 8 times an index, which needs no instruction of its own.
   static constexpr size_t kSlotScale = 8;
@@ -61,7 +63,7 @@ struct PartitionProgram {
   std::vector<std::array<uint16_t, 2>> quartets;
   std::vector<uint16_t> quartet_masks;  // A bit for each position.
   uint32_t quartet_count = 0;
-  std::vector<Step> steps;
+  std::vector<uint16_t> operands;  // Multiplied by kSlotScale.
   std::vector<Run> runs;
   uint32_t first_slot = 0;
   uint32_t moment_slot = 0;  // With kHopSum, that of the whole string.
