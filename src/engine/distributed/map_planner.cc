@@ -109,9 +109,9 @@ void MapPlanner::start_background_plan(MapRequest request) {
     try {
       const ResidentCheckScope resident_check;
       Reservation reservation(budget_);
-      if (!prepare_forecast(request.shares.size(), request.thread_count).has_pilot() ||
-          reserve_sample(request.shares.size(), reservation) == 0)
-        return std::nullopt;
+      const bool has_pilot = prepare_forecast(request.shares.size(), request.thread_count).has_pilot();
+      has_background_pilot_ended_ = true;
+      if (!has_pilot || reserve_sample(request.shares.size(), reservation) == 0) return std::nullopt;
       return optimize_map(request);
     } catch (const std::bad_alloc&) {
       return std::nullopt;

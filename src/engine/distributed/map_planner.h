@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -41,6 +42,8 @@ class MapPlanner {
   size_t reserve_sample(size_t worker_count, Reservation& reservation) const;
   // Runs the pilot or waits for it, unless it has ended.
   const OperatorForecast& prepare_forecast(size_t worker_count, uint32_t thread_count);
+  // Whether prepare_forecast would wait for the pilot of the background plan.
+  [[nodiscard]] bool is_pilot_running() const { return background_plan_.valid() && !has_background_pilot_ended_; }
   // Returns the random map if the process lacks the memory for a plan.
   PlannedMap plan_map(MapRequest request);
 
@@ -60,6 +63,7 @@ class MapPlanner {
   std::mutex forecast_mutex_;  // Guards the creation of the forecast.
   Reservation forecast_reservation_;
   std::optional<OperatorForecast> forecast_;
+  std::atomic<bool> has_background_pilot_ended_ = false;
   std::future<std::optional<PlannedMap>> background_plan_;  // Last, since its destructor waits for its thread.
 };
 

@@ -18,9 +18,9 @@ std::vector<uint32_t> assign_equal_cells(const std::vector<double>& shares) {
   const SymmetryGroup group;
   const OrbitMap orbits(group, Algebra::kMajorana, 8);
   const matrix::LabelClasses classes(orbits, {1, 2, 4, 8, 16, 32, 64, 0});
-  const matrix::TermMap map =
-      assign_cells(classes, kTestCellBitCount, std::vector<uint64_t>(kTestClassCount, 1), normalize_shares(shares))
-          .make_map(classes);
+  const std::vector<double> fractions = normalize_shares(shares);
+  const matrix::TermMap map = balance_slices(classes, assign_cells(classes, kTestCellBitCount, fractions),
+                                             {std::vector<uint64_t>(kTestClassCount, 1), {}}, fractions);
   std::vector<uint32_t> owners(kTestClassCount);
   for (matrix::Label label = 0; label < kTestClassCount; ++label) owners[label] = map.get_owner(label, {});
   return owners;
@@ -42,6 +42,28 @@ TEST(CellAssignmentTest, LoadsExceedTheSharesByAtMostOneSlice) {
       EXPECT_LT(slice_count, 1.03 * fractions[rank] * kTestClassCount + 1) << "rank " << rank;
     }
   }
+}
+
+TEST(CellAssignmentTest, MeasuredSurplusMovesAsNeighboringSlices) {
+  const SymmetryGroup group;
+  const OrbitMap orbits(group, Algebra::kMajorana, 8);
+  const matrix::LabelClasses classes(orbits, {1, 2, 4, 8, 16, 32, 64, 0});
+  const std::vector<double> shares(8, 0.125);
+  const matrix::TermMap old_map = assign_cells(classes, kTestCellBitCount, shares);
+  ClassLoads loads{std::vector<uint64_t>(kTestClassCount, 1), std::vector<uint64_t>(kTestClassCount)};
+  constexpr matrix::Label kNeighborDifference = 32;
+  loads.affinities[kNeighborDifference] = 1;
+  const matrix::TermMap map =
+      balance_slices(classes, old_map, loads, shares, std::vector<double>{8, 6, 7, 7, 7, 7, 7, 7});
+  std::vector<matrix::Label> moved_labels;
+  for (matrix::Label label = 0; label < kTestClassCount; ++label) {
+    if (map.get_owner(label, {}) == old_map.get_owner(label, {})) continue;
+    EXPECT_EQ(old_map.get_owner(label, {}), 0);
+    EXPECT_EQ(map.get_owner(label, {}), 1);
+    moved_labels.push_back(label);
+  }
+  ASSERT_EQ(moved_labels.size(), 2);
+  EXPECT_EQ(moved_labels[0] ^ moved_labels[1], kNeighborDifference);
 }
 
 }  // namespace

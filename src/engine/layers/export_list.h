@@ -37,6 +37,7 @@ class ExportList {
 
   explicit ExportList(MemoryBudget& budget) : exports_(budget) {}
 
+  [[nodiscard]] std::span<Export> get_exports() { return {exports_.data(), exports_.size()}; }
   // Adds the new sources, removes those that are no longer sources, and writes the task's requests. `announcements`
   // are those for other workers, by ascending component hash.
   void write_requests(const LayerContext& context, const Stage& stage, std::span<const Announcement> announcements,

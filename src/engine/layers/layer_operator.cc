@@ -8,8 +8,8 @@
 #include <cstring>
 #include <utility>
 
+#include "engine/layers/slice_move.h"
 #include "engine/layers/term_transfer.h"
-#include "engine/matrix/worker_exchange.h"
 #include "engine/peers/phase_timer.h"
 #include "engine/state/run_errors.h"
 
@@ -20,17 +20,29 @@ LayerOperator::LayerOperator(const matrix::MatrixContext& context, const LayerPl
     : context_(context, plan, index_ceiling), evaluator_(evaluator), planner_(context_) {}
 
 template <typename Totals>
-Totals LayerOperator::gather_totals(const Totals& totals, const WorkerLoad& load) {
+Totals LayerOperator::gather_totals(const Totals& totals, WorkerLoad load, std::span<const WideFixedPoint> value_sums) {
   const Phase phase("totals");
   constexpr size_t kLoadWordCount = sizeof(WorkerLoad) / sizeof(uint64_t);
+  load.slot_count = get_slot_count();
+  load.has_spare_memory = context_.budget.get_free_bytes() > context_.budget.get_used_bytes() / 2 ? 1 : 0;
+  load.needs_larger_index = get_slot_count() + new_slot_count_ >= context_.index.get_capacity() ? 1 : 0;
+  load.moved_count = std::exchange(moved_count_, 0);
+  load.peak_memory_bytes = context_.budget.get_peak_bytes();
   auto fields = std::bit_cast<std::array<uint64_t, sizeof(Totals) / sizeof(uint64_t)>>(totals);
   loads_.resize(context_.workers.get_size());
-  std::vector<uint64_t> words(kLoadWordCount * loads_.size());
+  const size_t first_value_word = kLoadWordCount * loads_.size();
+  std::vector<uint64_t> words(first_value_word + kWideWordCount * value_sums.size());
   std::ranges::copy(std::bit_cast<std::array<uint64_t, kLoadWordCount>>(load),
                     &words[kLoadWordCount * context_.workers.get_rank()]);
+  for (size_t state = 0; state < value_sums.size(); ++state)
+    split_into_words(value_sums[state], &words[first_value_word + kWideWordCount * state]);
   words.insert(words.end(), fields.begin(), fields.end());
   context_.workers.sum_words(words);
   std::memcpy(static_cast<void*>(loads_.data()), words.data(), loads_.size() * sizeof(WorkerLoad));
+  values_.resize(value_sums.size());
+  for (size_t state = 0; state < values_.size(); ++state)
+    values_[state] =
+        convert_to_double(join_words(&words[first_value_word + kWideWordCount * state])) * matrix::kMaxNorm;
   std::copy(words.end() - fields.size(), words.end(), fields.begin());
   return std::bit_cast<Totals>(fields);
 }
@@ -50,7 +62,7 @@ ValueTotals LayerOperator::join_workers(std::span<const double> shares) {
     sweeper_.emplace(context_, evaluator_);
   }
   const ValueTotals own_totals = measure_values(context_);
-  totals_ = gather_totals(own_totals, {own_totals.stored_count, get_slot_count(), 0});
+  totals_ = gather_totals(own_totals, {.term_count = own_totals.stored_count});
   has_period_loads_ = false;
   policy_ = RebuildPolicy(shares);
   return totals_;
@@ -60,6 +72,7 @@ void LayerOperator::release_tables() {
   stages_.reset();
   sweeper_.reset();
   context_.index.release_memory();
+  has_complete_lists_ = false;
 }
 
 void LayerOperator::rebuild_terms(std::optional<matrix::TermMap> map) {
@@ -78,7 +91,10 @@ void LayerOperator::rebuild_terms(std::optional<matrix::TermMap> map) {
 bool LayerOperator::review_map(uint64_t remaining_period_count) {
   if (!has_period_loads_) return false;
   const bool needs_labels = context_.map && policy_.has_outgrown_labels(remaining_period_count);
-  if (!needs_labels && !policy_.is_rebuild_due(remaining_period_count)) return false;
+  if (!needs_labels && !policy_.is_rebuild_due(remaining_period_count, planner_.has_slices())) {
+    return planner_.has_slices() && policy_.is_slice_move_due(remaining_period_count) &&
+           shift_shares(policy_.start_slice_move());
+  }
   const Phase phase("map");
   if (needs_labels) planner_.discard_labels();
   const std::vector<double> shares = needs_labels ? policy_.start_relabeling() : policy_.start_rebuild();
@@ -88,17 +104,29 @@ bool LayerOperator::review_map(uint64_t remaining_period_count) {
   return true;
 }
 
+bool LayerOperator::shift_shares(std::span<const double> shares) {
+  const Phase map_phase("map");
+  matrix::TermMap map = planner_.plan_slice_move(shares, list_loads(loads_, &WorkerLoad::work));
+  if (map == context_.map) return false;
+  const Phase move_phase("move", get_slot_count());
+  moved_count_ += move_slices(context_, stages_.value(), std::move(map),
+                              std::ranges::max(loads_, {}, &WorkerLoad::slot_count).slot_count);
+  has_period_loads_ = false;
+  has_complete_lists_ = false;
+  return true;
+}
+
 // All workers wait for one that rebuilds its index within a stage, so they rebuild together and in advance.
 void LayerOperator::reserve_growth() {
   constexpr double kEarlyRebuildLoad = 0.85;
   const uint64_t expected_count = get_slot_count() + new_slot_count_;
   const uint64_t capacity = context_.index.get_capacity();
-  const bool is_due = matrix::maximize_over_workers(context_.workers, expected_count >= capacity ? 1 : 0) != 0;
+  const bool is_due = expected_count >= capacity || std::ranges::any_of(loads_, &WorkerLoad::needs_larger_index);
   if (is_due && static_cast<double>(expected_count) >= kEarlyRebuildLoad * static_cast<double>(capacity))
     stages_.value().reserve_index(std::max(expected_count, capacity));
 }
 
-PeriodTotals LayerOperator::run_period(uint64_t period_index) {
+PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_values) {
   // A smaller part of a stage would take less time than its messages.
   constexpr uint64_t kMinWaveTermCount = 1 << 22;
   constexpr uint64_t kMaxWaveCount = 4;
@@ -107,28 +135,32 @@ PeriodTotals LayerOperator::run_period(uint64_t period_index) {
       worker_count == 1
           ? 1
           : std::clamp<uint64_t>(totals_.stored_count / worker_count / kMinWaveTermCount, 1, kMaxWaveCount);
-  const bool has_lists = context_.index.get_capacity() != 0;
+  // The traffic of moves is no propagation traffic.
+  context_.workers.take_sent_bytes();
   reserve_growth();
   const uint64_t initial_slot_count = get_slot_count();
-  const double earlier_waiting_seconds = context_.workers.take_waiting_seconds();
+  context_.workers.take_waiting_seconds();
   const auto start_time = std::chrono::steady_clock::now();
   PeriodTotals own_totals;
   own_totals.stages = stages_.value().run_period(std::bit_floor(wave_count));
   own_totals.sweep = sweeper_.value().sweep_terms(period_index);
+  const std::vector<WideFixedPoint> value_sums =
+      computes_values ? sweeper_.value().sum_values() : std::vector<WideFixedPoint>();
   new_slot_count_ = get_slot_count() - initial_slot_count;
   const uint64_t work =
       estimate_period_work(own_totals.stages, get_slot_count(), new_slot_count_, context_.period_layers.size());
-  const double waiting_seconds = context_.workers.take_waiting_seconds();
-  context_.workers.set_waiting_seconds(earlier_waiting_seconds + waiting_seconds);
-  const double busy_seconds =
-      std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count() - waiting_seconds;
-  const bool has_spare_memory = context_.budget.get_free_bytes() > context_.budget.get_used_bytes() / 2;
+  const double busy_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count() -
+                              context_.workers.take_waiting_seconds();
   const PeriodTotals totals =
-      gather_totals(own_totals, {own_totals.sweep.after.stored_count, get_slot_count(), work,
-                                 static_cast<uint64_t>(1e9 * std::max(busy_seconds, 0.0)), has_spare_memory ? 1U : 0U});
-  // The first period after a rebuild lists all sources.
-  has_period_loads_ = has_lists;
-  if (has_lists) policy_.record_period(loads_);
+      gather_totals(own_totals,
+                    {.term_count = own_totals.sweep.after.stored_count,
+                     .work = work,
+                     .busy_nanoseconds = static_cast<uint64_t>(1e9 * std::max(busy_seconds, 0.0)),
+                     .sent_bytes = context_.workers.take_sent_bytes()},
+                    value_sums);
+  // The first period after a move lists many sources again, so its loads are not typical.
+  has_period_loads_ = std::exchange(has_complete_lists_, true);
+  if (has_period_loads_) policy_.record_period(loads_);
 
   if (totals.stages.message_balance != 0)
     throw AccountingError(
@@ -146,18 +178,6 @@ PeriodTotals LayerOperator::run_period(uint64_t period_index) {
   }
   totals_ = totals.sweep.after;
   return totals;
-}
-
-std::vector<double> LayerOperator::compute_values() {
-  const Phase phase("totals");
-  const std::vector<WideFixedPoint> sums = sweeper_.value().sum_values();
-  std::vector<uint64_t> words(kWideWordCount * sums.size());
-  for (size_t state = 0; state < sums.size(); ++state) split_into_words(sums[state], &words[kWideWordCount * state]);
-  context_.workers.sum_words(words);
-  std::vector<double> values(sums.size());
-  for (size_t state = 0; state < sums.size(); ++state)
-    values[state] = convert_to_double(join_words(&words[kWideWordCount * state])) * matrix::kMaxNorm;
-  return values;
 }
 
 }  // namespace paulimesh::layers

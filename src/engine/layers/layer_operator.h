@@ -35,22 +35,23 @@ class LayerOperator {
   // Moves terms among the workers if that pays. Returns whether it has.
   bool review_map(uint64_t remaining_period_count);
   // Throws AccountingError if a contribution of any worker is missing, repeated or altered.
-  PeriodTotals run_period(uint64_t period_index);
-  // Returns the value of all workers' terms in each state, in their unit. It follows run_period.
-  [[nodiscard]] std::vector<double> compute_values();
+  PeriodTotals run_period(uint64_t period_index, bool computes_values = false);
+  // After a period that has computed them: the value of all workers' terms in each state, in their unit.
+  [[nodiscard]] const std::vector<double>& get_values() const { return values_; }
+  // Collective, after a period. Moves slices so that the work follows `shares`, and returns whether any has moved.
+  // Requires a map with uniform labels.
+  bool shift_shares(std::span<const double> shares);
 
   // By rank, after the last collective call.
   [[nodiscard]] const std::vector<WorkerLoad>& get_loads() const { return loads_; }
   [[nodiscard]] uint64_t get_cache_bytes() const { return stages_ ? stages_->get_cache_bytes() : 0; }
   [[nodiscard]] uint64_t get_slot_count() const { return uint64_t{context_.store->get_block_count()} * kBlockSize; }
-  // The number of terms that this worker has sent since the previous call.
-  uint64_t take_moved_count() { return std::exchange(moved_count_, 0); }
 
  private:
   void rebuild_terms(std::optional<matrix::TermMap> map);
-  // Sums `totals` over the workers, and collects their loads.
+  // Sums `totals` and `value_sums` over the workers, and completes and collects their loads, in one operation.
   template <typename Totals>
-  Totals gather_totals(const Totals& totals, const WorkerLoad& load);
+  Totals gather_totals(const Totals& totals, WorkerLoad load, std::span<const WideFixedPoint> value_sums = {});
   void reserve_growth();
 
   LayerContext context_;
@@ -61,9 +62,11 @@ class LayerOperator {
   RebuildPolicy policy_;
   std::vector<WorkerLoad> loads_;
   ValueTotals totals_;  // Of all workers.
-  uint64_t moved_count_ = 0;
+  std::vector<double> values_;
+  uint64_t moved_count_ = 0;     // Since the last gather_totals.
   uint64_t new_slot_count_ = 0;  // Of the last period.
   bool has_period_loads_ = false;
+  bool has_complete_lists_ = false;  // Whether a period has run since the last move.
 };
 
 }  // namespace paulimesh::layers

@@ -172,7 +172,7 @@ void LayerPropagation::join_workers(Communicator* communicator, std::span<const 
     }
     magnitude_sum_ = static_cast<double>(totals.magnitude_sum);
     workers.take_exchange_count();
-    record_resources(0, workers.get_sent_bytes());
+    record_resources();
   });
   update_progress();
 }
@@ -183,26 +183,21 @@ void LayerPropagation::join_workers(Communicator* communicator, const PartitionM
   join_workers(communicator, shares);
 }
 
-void LayerPropagation::record_resources(double busy_seconds, uint64_t move_bytes) {
-  enum Field : uint8_t { kMovedTerms, kWireBytes, kMemoryBytes, kFieldCount };
+void LayerPropagation::record_resources() {
   WorkerGroup& workers = engine_->workers;
-  // The traffic of moving terms is no propagation traffic.
-  std::vector<uint64_t> words = {engine_->terms.take_moved_count(), workers.take_sent_bytes() - move_bytes,
-                                 engine_->budget.get_peak_bytes()};
-  words.resize(kFieldCount + workers.get_size());
-  words[kFieldCount + workers.get_rank()] = std::bit_cast<uint64_t>(busy_seconds);
-  workers.sum_words(words);
   RunStatistics& statistics = run_.statistics;
-  statistics.rebalanced_term_count += words[kMovedTerms];
-  statistics.wire_bytes += words[kWireBytes];
   statistics.exchange_count += workers.take_exchange_count();
-  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, words[kMemoryBytes]);
   progress_.worker_busy_seconds.clear();
   progress_.worker_term_counts.clear();
-  for (uint32_t rank = 0; rank < workers.get_size(); ++rank) {
-    progress_.worker_busy_seconds.push_back(std::bit_cast<double>(words[kFieldCount + rank]));
-    progress_.worker_term_counts.push_back(engine_->terms.get_loads()[rank].term_count);
+  uint64_t memory_bytes = 0;
+  for (const layers::WorkerLoad& load : engine_->terms.get_loads()) {
+    statistics.rebalanced_term_count += load.moved_count;
+    statistics.wire_bytes += load.sent_bytes;
+    memory_bytes += load.peak_memory_bytes;
+    progress_.worker_busy_seconds.push_back(1e-9 * static_cast<double>(load.busy_nanoseconds));
+    progress_.worker_term_counts.push_back(load.term_count);
   }
+  statistics.peak_memory_bytes = std::max(statistics.peak_memory_bytes, memory_bytes);
   peak_term_count_ = std::max(peak_term_count_, progress_.worker_term_counts[workers.get_rank()]);
 }
 
@@ -215,18 +210,14 @@ void LayerPropagation::update_progress() {
 }
 
 void LayerPropagation::run_period() {
-  WorkerGroup& workers = engine_->workers;
   const layers::LayerPlan& plan = engine_->plan;
   const auto move_start_time = std::chrono::steady_clock::now();
-  const uint64_t earlier_bytes = workers.get_sent_bytes();
   const bool has_moved = engine_->terms.review_map((progress_.step_count - run_.step_index) / plan.step_count);
-  const uint64_t move_bytes = workers.get_sent_bytes() - earlier_bytes;
   progress_.move_seconds = has_moved ? get_seconds_since(move_start_time) : 0;
 
-  workers.take_waiting_seconds();
-  const auto start_time = std::chrono::steady_clock::now();
-  const auto [stages, sweep] = engine_->terms.run_period(run_.step_index / plan.step_count);
-  record_resources(get_seconds_since(start_time) - workers.take_waiting_seconds(), move_bytes);
+  const GrowthStep& last_step = program_->steps[run_.step_index + plan.step_count - 1];
+  const auto [stages, sweep] = engine_->terms.run_period(run_.step_index / plan.step_count, last_step.ends_repetition);
+  record_resources();
 
   // The cosines take the squares of all branches, and the stages return those of the applied ones.
   NormBalance& balance = run_.balance;
@@ -266,10 +257,9 @@ void LayerPropagation::run_period() {
         static_cast<double>(std::ranges::max(counts) * counts.size()) / static_cast<double>(sweep.after.stored_count);
   }
 
-  const GrowthStep& last_step = program_->steps[run_.step_index - 1];
   if (!last_step.ends_repetition) return;
   RunResult& result = run_.result;
-  const std::vector<double> values = engine_->terms.compute_values();
+  const std::vector<double>& values = engine_->terms.get_values();
   for (size_t state = 0; state < values.size(); ++state)
     result.values[state].push_back(std::ldexp(values[state], plan.unit_exponent) + program_->identity_coefficient);
   if (result.steps.empty()) result.norm_scale = choose_norm_scale(*program_);

@@ -61,8 +61,8 @@ class LayerPropagation final : public Propagation {
   [[nodiscard]] WideFixedPoint scale_norm(uint64_t norm) const;
   void apply_thread_count();
   void run_period();
-  // Collective. Adds the traffic and the memory of all workers since the previous call.
-  void record_resources(double busy_seconds, uint64_t move_bytes);
+  // Adds the traffic and the memory that the workers have reported in their last loads.
+  void record_resources();
   void update_progress();
 
   std::shared_ptr<const Program> program_;

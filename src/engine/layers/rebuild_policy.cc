@@ -8,6 +8,10 @@
 namespace paulimesh::layers {
 namespace {
 
+// A map with slices can be this even, and any other one the second.
+constexpr double kAcceptedSliceImbalance = 0.03;
+constexpr double kAcceptedImbalance = 0.08;
+
 double sum_loads(std::span<const WorkerLoad> loads, uint64_t WorkerLoad::*field) {
   double sum = 0;
   for (const WorkerLoad& load : loads) sum += static_cast<double>(load.*field);
@@ -26,6 +30,13 @@ double compute_imbalance(std::span<const WorkerLoad> loads, uint64_t WorkerLoad:
 
 }  // namespace
 
+std::vector<double> list_loads(std::span<const WorkerLoad> loads, uint64_t WorkerLoad::*field) {
+  std::vector<double> values(loads.size());
+  std::ranges::transform(loads, values.begin(),
+                         [&](const WorkerLoad& load) { return static_cast<double>(load.*field); });
+  return values;
+}
+
 uint64_t estimate_period_work(const StageTotals& totals, uint64_t slot_count, uint64_t new_slot_count,
                               size_t stage_count) {
   return 8 * totals.entry_count + 20 * totals.ghost_count + 20 * totals.remote_ghost_count +
@@ -35,46 +46,52 @@ uint64_t estimate_period_work(const StageTotals& totals, uint64_t slot_count, ui
 
 RebuildPolicy::RebuildPolicy(std::span<const double> base_shares)
     : base_shares_(base_shares.empty() ? std::vector<double>() : normalize_shares(base_shares)),
-      works_(base_shares.size()),
-      busy_times_(base_shares.size()),
+      speeds_(base_shares_),
       planned_shares_(base_shares_) {}
 
+bool RebuildPolicy::lacks_memory() const {
+  return std::ranges::any_of(loads_, [](const WorkerLoad& load) { return load.has_spare_memory == 0; });
+}
+
 std::vector<double> RebuildPolicy::compute_target_shares() const {
-  // A shorter time is mostly overhead. A member that is slower than the bound is left to the ShareBalancer.
-  constexpr double kMinMeasuredNanoseconds = 3e8;
-  constexpr double kMinShareFactor = 0.7;
-  constexpr double kMaxShareFactor = 1.2;
-  std::vector<double> speeds(base_shares_.size());
-  for (size_t rank = 0; rank < speeds.size(); ++rank) {
-    if (base_shares_[rank] == 0) continue;
-    if (loads_[rank].has_spare_memory == 0 || busy_times_[rank] < kMinMeasuredNanoseconds || works_[rank] == 0)
-      return base_shares_;
-    speeds[rank] = works_[rank] / busy_times_[rank];
-  }
-  speeds = normalize_shares(speeds);
-  for (size_t rank = 0; rank < speeds.size(); ++rank)
-    speeds[rank] = std::clamp(speeds[rank], kMinShareFactor * base_shares_[rank], kMaxShareFactor * base_shares_[rank]);
-  return normalize_shares(speeds);
+  return lacks_memory() ? base_shares_ : speeds_.compute_shares();
 }
 
 void RebuildPolicy::record_period(std::span<const WorkerLoad> loads) {
-  constexpr double kEarlierPeriodWeight = 0.8;
-  constexpr double kAcceptedImbalance = 0.08;
   const double term_count = sum_loads(loads, &WorkerLoad::term_count);
   if (labeled_term_count_ == 0) labeled_term_count_ = term_count;
   growth_ = term_count / (sum_loads(loads_, &WorkerLoad::term_count) + 1);
   loads_.assign(loads.begin(), loads.end());
-  for (size_t rank = 0; rank < loads.size(); ++rank) {
-    works_[rank] = kEarlierPeriodWeight * works_[rank] + static_cast<double>(loads[rank].work);
-    busy_times_[rank] = kEarlierPeriodWeight * busy_times_[rank] + static_cast<double>(loads[rank].busy_nanoseconds);
-  }
-  const double work = sum_loads(loads_, &WorkerLoad::work);
-  excess_work_ =
-      work * std::max(compute_imbalance(loads_, &WorkerLoad::work, compute_target_shares()) - kAcceptedImbalance, 0.0);
-  lost_work_ += excess_work_;
+  speeds_.record_period(list_loads(loads, &WorkerLoad::work), list_loads(loads, &WorkerLoad::busy_nanoseconds));
+  imbalance_ = compute_imbalance(loads_, &WorkerLoad::work, compute_target_shares());
+  lost_work_ += sum_loads(loads_, &WorkerLoad::work) * std::max(imbalance_ - kAcceptedSliceImbalance, 0.0);
 }
 
-bool RebuildPolicy::is_rebuild_due(uint64_t remaining_period_count) const {
+bool RebuildPolicy::is_slice_move_due(uint64_t remaining_period_count) const {
+  // Each worker samples its terms and takes part in a few collective operations.
+  constexpr double kPlanWork = 2e7;
+  // In periods: the passes over all terms and lists, and the transfer and new listing of all terms.
+  constexpr double kPassCost = 0.25;
+  constexpr double kTransferCost = 4;
+  if (lacks_memory()) return false;
+  const double work = sum_loads(loads_, &WorkerLoad::work);
+  const std::vector<double> shares = compute_target_shares();
+  double surplus_work = 0;
+  for (size_t rank = 0; rank < shares.size(); ++rank)
+    surplus_work += std::max(static_cast<double>(loads_[rank].work) - shares[rank] * work, 0.0);
+  const double move_work =
+      kPlanWork * static_cast<double>(loads_.size()) + kPassCost * work + kTransferCost * surplus_work;
+  // A new map gains about half of the present excess until it has drifted as far.
+  return lost_work_ > move_work / 2 &&
+         work * (imbalance_ - kAcceptedSliceImbalance) / 2 * static_cast<double>(remaining_period_count) > move_work;
+}
+
+std::vector<double> RebuildPolicy::start_slice_move() {
+  lost_work_ = 0;
+  return planned_shares_ = compute_target_shares();
+}
+
+bool RebuildPolicy::is_rebuild_due(uint64_t remaining_period_count, bool has_slices) const {
   constexpr double kTermRebuildWork = 160;
   constexpr double kMaxTermImbalance = 0.25;
   constexpr double kMinAbsentCount = 1 << 20;  // On each worker; partly filled blocks have fewer slots.
@@ -83,13 +100,13 @@ bool RebuildPolicy::is_rebuild_due(uint64_t remaining_period_count) const {
       1.5 * term_count + kMinAbsentCount * static_cast<double>(loads_.size()))
     return true;
   // The entries of all sources are then built again.
-  const double rebuild_work = kTermRebuildWork * term_count + 1.5 * sum_loads(loads_, &WorkerLoad::work);
-  if (lost_work_ < rebuild_work / 5) return false;
-  const bool lacks_memory =
-      std::ranges::any_of(loads_, [](const WorkerLoad& load) { return load.has_spare_memory == 0; });
-  // A new map gains about half of the present excess until it has drifted as far.
-  return excess_work_ / 2 * static_cast<double>(remaining_period_count) > rebuild_work ||
-         (lacks_memory && compute_imbalance(loads_, &WorkerLoad::term_count, base_shares_) > kMaxTermImbalance);
+  const double work = sum_loads(loads_, &WorkerLoad::work);
+  const double rebuild_work = kTermRebuildWork * term_count + 1.5 * work;
+  if (lost_work_ < rebuild_work / 4) return false;
+  if (lacks_memory() && compute_imbalance(loads_, &WorkerLoad::term_count, base_shares_) > kMaxTermImbalance)
+    return true;
+  return (!has_slices || lacks_memory()) &&
+         work * (imbalance_ - kAcceptedImbalance) / 2 * static_cast<double>(remaining_period_count) > rebuild_work;
 }
 
 bool RebuildPolicy::has_outgrown_labels(uint64_t remaining_period_count) const {
@@ -112,7 +129,7 @@ std::vector<double> RebuildPolicy::start_rebuild() {
   lost_work_ = 0;
   std::vector<double> shares = compute_target_shares();
   const double work = sum_loads(loads_, &WorkerLoad::work);
-  const bool has_spare_memory = std::ranges::all_of(loads_, &WorkerLoad::has_spare_memory);
+  const bool has_spare_memory = !lacks_memory();
   for (size_t rank = 0; rank < shares.size() && has_spare_memory; ++rank) {
     if (shares[rank] == 0) continue;
     const double drift = static_cast<double>(loads_[rank].work) / (work + 1) / planned_shares_[rank];

@@ -29,5 +29,27 @@ TEST(RebuildPolicyTest, LabelsAreReplacedOnlyDuringFastGrowth) {
   EXPECT_FALSE(policy.has_outgrown_labels(50));
 }
 
+// Returns after how many periods with this excess of one of two workers a move of slices is due, or 0 for none.
+int count_periods_until_move(double excess, uint64_t remaining_period_count) {
+  RebuildPolicy policy(std::array{1.0, 1.0});
+  std::array<WorkerLoad, 2> loads;
+  loads.fill({.term_count = 10'000'000, .slot_count = 10'000'000, .has_spare_memory = 1});
+  loads[0].work = static_cast<uint64_t>(1e9 * (1 + excess));
+  loads[1].work = static_cast<uint64_t>(1e9 * (1 - excess));
+  for (int period_count = 1; period_count <= 100; ++period_count) {
+    policy.record_period(loads);
+    EXPECT_FALSE(policy.is_rebuild_due(remaining_period_count, true));
+    if (policy.is_slice_move_due(remaining_period_count)) return period_count;
+  }
+  return 0;
+}
+
+TEST(RebuildPolicyTest, SlicesMoveOnceThatPays) {
+  EXPECT_EQ(count_periods_until_move(0.3, 40), 2);
+  EXPECT_EQ(count_periods_until_move(0.08, 40), 5);
+  EXPECT_EQ(count_periods_until_move(0.02, 40), 0);
+  EXPECT_EQ(count_periods_until_move(0.3, 3), 0);
+}
+
 }  // namespace
 }  // namespace paulimesh::layers

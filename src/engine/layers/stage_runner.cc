@@ -55,6 +55,22 @@ void StageRunner::reserve_index(uint64_t slot_count) {
                                capacity + kOpenBlockCount * kBlockSize * context_.pool.get_thread_count());
 }
 
+void StageRunner::visit_lists(
+    const std::function<void(const Stage&, std::span<ExportList::Export>, std::span<Ghost>)>& visit_task) {
+  context_.pool.run_tasks(lists_.size(), [&](size_t index, uint32_t) {
+    Buffer<Ghost>& ghosts = lists_[index].ghosts.ghosts;
+    visit_task(stages_[index / kTaskCount], lists_[index].exports.get_exports(), {ghosts.data(), ghosts.size()});
+  });
+}
+
+void StageRunner::add_map_peers() {
+  for (size_t group = 0; group < group_peers_.size(); ++group) {
+    const std::vector<bool> peers = find_group_peers(context_, context_.groups[group]);
+    for (size_t rank = 0; rank < peers.size(); ++rank)
+      group_peers_[group][rank] = group_peers_[group][rank] || peers[rank];
+  }
+}
+
 StageTotals StageRunner::run_period(uint32_t wave_count) {
   context_.store->reserve_threads(context_.pool.get_thread_count());
   while (threads_.size() < context_.pool.get_thread_count())

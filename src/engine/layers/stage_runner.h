@@ -4,8 +4,10 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "engine/layers/export_list.h"
@@ -29,6 +31,14 @@ class StageRunner {
   // Makes room for `slot_count` slots.
   void reserve_index(uint64_t slot_count);
   [[nodiscard]] uint64_t get_cache_bytes() const { return cache_budget_.get_used_bytes(); }
+
+  // These three serve move_slices.
+  [[nodiscard]] std::span<const Stage> get_stages() const { return stages_; }
+  // Calls `visit_task` in parallel for each stage and task.
+  void visit_lists(
+      const std::function<void(const Stage&, std::span<ExportList::Export>, std::span<Ghost>)>& visit_task);
+  // Adds the peers under the context's new map. The others remain, since they may hold ghosts.
+  void add_map_peers();
 
  private:
   struct TaskLists {

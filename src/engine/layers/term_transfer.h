@@ -9,7 +9,7 @@
 #include "engine/matrix/operator_digest.h"
 #include "engine/operator/term_set.h"
 
-// How terms enter and leave a worker's store between periods. Nothing here maintains the index.
+// How terms enter and leave a worker's store between periods. Only transfer_foreign_terms maintains the index.
 namespace paulimesh::layers {
 
 // Appends the orbits of `terms`, whose coefficients times `factor` are rounded to values. `pool` is that of
@@ -22,6 +22,14 @@ void move_terms_to_table(LayerContext& context, ThreadPool& pool, TermSet& terms
 // Collective. Replaces the store with one that has only the nonzero terms that `map` assigns to this worker, without
 // decays or flags. Without a map, no term changes its worker. Returns the number of terms that this worker has sent.
 uint64_t rebuild_store(LayerContext& context, const std::optional<matrix::TermMap>& map);
+
+// Collective. Sends the terms that the context's map assigns to other workers, and leaves their slots absent. A worker
+// that is no donor has none. No worker has over `max_slot_count` slots. Returns the number of sent terms.
+uint64_t transfer_foreign_terms(LayerContext& context, bool is_donor, uint64_t max_slot_count,
+                                const std::function<void()>& enlarge_index);
+
+// Repeats `action` after `enlarge_index` for as long as it throws BlockLimitReached.
+void retry_with_larger_index(const std::function<void()>& action, const std::function<void()>& enlarge_index);
 
 // Writes the chunks of matrix::write_term_chunks concurrently.
 void write_store_chunks(const LayerContext& context, const std::function<void(std::string_view chunk)>& write_chunk);

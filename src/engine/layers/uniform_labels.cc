@@ -1,6 +1,7 @@
 #include "engine/layers/uniform_labels.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <map>
@@ -17,19 +18,18 @@ namespace {
 using matrix::Label;
 
 constexpr uint32_t kMaxCellBitCount = 12;
-constexpr uint32_t kSliceBitCount = 4;
+constexpr uint32_t kMaxSliceBitCount = 5;
+constexpr uint32_t kMaxSearchedBitCount = 16;
 constexpr size_t kMaxImageCount = 4;
-constexpr size_t kSearchCount = 8;
-constexpr size_t kMaxGhostSourceCount = 768;
-constexpr double kMaxDeviation = 0.2;
+constexpr size_t kGhostSourceCount = 1024;
+constexpr double kMaxDeviation = 0.25;
 // Relative times, as in journal/layer-map.md: those of one ghost for each source, and of the relative deviation of the
 // labels' loads.
 constexpr double kLocalGhostCost = 0.3;
 constexpr double kRemoteGhostCost = 0.6;
-constexpr double kCellDeviationCost = 2;
+constexpr double kCellDeviationCost = 3;
 constexpr double kSliceDeviationCost = 3;
-constexpr int kCellStepCount = 10'000;
-constexpr int kSliceStepCount = 600;
+constexpr int kSliceStepCount = 250;
 
 // For each element of the group, the index of its image of a set of modes among the distinct ones.
 using ImagePattern = std::vector<uint8_t>;
@@ -64,28 +64,41 @@ bool determines_pattern(const ImagePattern& pattern, const ImagePattern& other) 
   return true;
 }
 
-// The gates of a period, and for some sources those that anticommute with them in each layer.
+// One bit for each sampled source.
+struct alignas(64) SourceMask {
+  std::array<uint64_t, kGhostSourceCount / 64> words{};
+};
+
+// The gates of a period, each with the sampled sources that anticommute with it.
 struct GateSample {
-  GateSample(const LayerContext& context, std::span<const std::span<const Mode>> sources) {
-    const size_t count = std::min(sources.size(), kMaxGhostSourceCount);
+  GateSample(const LayerContext& context, std::span<const std::span<const Mode>> sources,
+             std::span<const Value> values) {
+    const size_t count = std::min(values.size(), kGhostSourceCount);
     std::vector<uint32_t> layer_gates;
     for (const GroupTable& group : context.groups) {
       for (const GroupTable::LayerTable& layer : group.get_layers()) {
         layer_gates.resize(layer.branch_codes.size());
+        std::vector<SourceMask> masks(layer_gates.size());
         for (size_t index = 0; index < count; ++index) {
-          const std::span<const Mode> modes = sources[index * sources.size() / count];
-          for (const uint32_t gate : layer.masks.list_generators(modes, layer_gates.data()))
-            gates.push_back(generators.size() + gate);
-          if (gates.size() != offsets.back()) offsets.push_back(gates.size());
+          if (std::abs(values[index]) < group.get_min_source_magnitude()) continue;
+          const std::span<const uint32_t> gates = layer.masks.list_generators(sources[index], layer_gates.data());
+          for (const uint32_t gate : gates) masks[gate].words[index / 64] |= uint64_t{1} << index % 64;
+          active_source_count += gates.empty() ? 0 : 1;
         }
-        for (const matrix::BranchTable::Gate& gate : layer.branches.get_gates()) generators.push_back(gate.generator);
+        for (size_t gate = 0; gate < masks.size(); ++gate) {
+          if (masks[gate].words == SourceMask().words) continue;
+          generators.push_back(layer.branches.get_gates()[gate].generator);
+          source_masks.push_back(masks[gate]);
+        }
+        layer_offsets.push_back(generators.size());
       }
     }
   }
 
   std::vector<std::span<const Mode>> generators;
-  std::vector<uint32_t> gates;
-  std::vector<uint32_t> offsets = {0};  // In `gates`, of each source and layer that has some.
+  std::vector<SourceMask> source_masks;
+  std::vector<uint32_t> layer_offsets = {0};
+  size_t active_source_count = 0;  // Those with a gate, summed over the layers.
 };
 
 // A symmetric cut has a single bit, the exclusive or of those of the images.
@@ -109,7 +122,7 @@ Cut make_cut(const OrbitMap& orbits, const matrix::PlacementSample& sample, cons
 class LabelAnnealer {
  public:
   struct Field {
-    std::span<const Cut> cuts;  // All fields have equally many.
+    std::span<const Cut> cuts;
     uint32_t bit_count = 0;
   };
 
@@ -119,8 +132,7 @@ class LabelAnnealer {
         random_(seed),
         mode_labels_(cut.mode_bits.size()),
         term_labels_(cut.term_bits.size()),
-        gate_labels_(gates.generators.size()),
-        gate_masks_(gate_labels_.size()) {}
+        gate_labels_(gates.generators.size()) {}
 
   [[nodiscard]] const std::vector<Label>& get_mode_labels() const { return mode_labels_; }
 
@@ -138,23 +150,23 @@ class LabelAnnealer {
       if (std::erase(choices, choice) == 0) choices.push_back(choice);
       toggle_cut(fields[choice.field].cuts[choice.cut], shifts[choice.field]);
     };
-    const auto compute_cost = [&] { return compute_ghost_cost() + deviation_cost * compute_deviation(); };
-    double cost = compute_cost();
+    double cost = compute_cost(deviation_cost, INFINITY);
     std::vector<Choice> changes;
     for (int step = 0; step < step_count; ++step) {
       // A step adds a cut, removes one, replaces one, or repeats one in another field, where it is nearly free.
       const uint64_t kind = choices.empty() ? 0 : random_() % 4;
       const Choice old_choice = choices.empty() ? Choice{} : choices[random_() % choices.size()];
+      const size_t field = kind == 2 ? old_choice.field : random_() % fields.size();
+      const std::span<const Cut> cuts = fields[field].cuts;
+      const bool is_repeated = kind == 3 && cuts.data() == fields[old_choice.field].cuts.data();
       changes.clear();
       if (kind == 1 || kind == 2) changes.push_back(old_choice);
-      if (kind != 1)
-        changes.push_back({kind == 2 ? old_choice.field : random_() % fields.size(),
-                           kind == 3 ? old_choice.cut : random_() % fields.front().cuts.size()});
+      if (kind != 1) changes.push_back({field, is_repeated ? old_choice.cut : random_() % cuts.size()});
       for (const Choice& change : changes) toggle_choice(change);
-      const double new_cost = compute_cost();
       const double temperature =
           kFirstTemperature * std::pow(kLastTemperature / kFirstTemperature, static_cast<double>(step) / step_count);
-      if (new_cost < cost - temperature * std::log(std::generate_canonical<double, 32>(random_))) {
+      const double max_cost = cost - temperature * std::log(std::generate_canonical<double, 32>(random_));
+      if (const double new_cost = compute_cost(deviation_cost, max_cost); new_cost < max_cost) {
         cost = new_cost;
       } else {
         for (const Choice& change : changes) toggle_choice(change);
@@ -167,48 +179,76 @@ class LabelAnnealer {
     return cost;
   }
 
-  // The relative standard deviation of the loads of the labels.
-  double compute_deviation() {
-    const size_t part_size = term_labels_.size() / part_count_;
-    double excess = 0;
-    for (size_t part = 0; part < part_count_; ++part) {
-      std::ranges::fill(counts_, 0);
-      uint64_t pair_count = 0;
-      for (const uint16_t label : std::span(term_labels_).subspan(part * part_size, part_size))
-        pair_count += counts_[label]++;
-      excess +=
-          2.0 * static_cast<double>(pair_count * counts_.size()) / static_cast<double>(part_size * (part_size - 1)) - 1;
-    }
-    // Below the sample's noise, the search would only fit that.
-    const double noise = std::sqrt(2.0 * static_cast<double>(counts_.size())) / static_cast<double>(part_size);
-    return std::sqrt(std::max(excess / static_cast<double>(part_count_), 0.0) + noise);
-  }
-
-  // A source has a ghost for each label among its partners in a layer. Returns their mean cost.
-  double compute_ghost_cost() {
-    // A layer has few distinct labels, so their bits rarely coincide. The lowest bit stands for the source's own.
-    constexpr uint16_t kRemoteBitCount = 61;
-    std::ranges::transform(gate_labels_, gate_masks_.begin(),
-                           [](uint16_t label) { return label == 0 ? 1 : uint64_t{2} << label % kRemoteBitCount; });
-    uint64_t local_count = 0;
-    uint64_t remote_count = 0;
-    for (size_t source = 1; source < gates_.offsets.size(); ++source) {
-      uint64_t mask = 0;
-      for (uint32_t index = gates_.offsets[source - 1]; index < gates_.offsets[source]; ++index)
-        mask |= gate_masks_[gates_.gates[index]];
-      local_count += mask % 2;
-      remote_count += std::popcount(mask / 2);
-    }
-    return (kLocalGhostCost * static_cast<double>(local_count) + kRemoteGhostCost * static_cast<double>(remote_count)) /
-           static_cast<double>(gates_.offsets.size());
-  }
+  // The relative standard deviation of the loads of the labels. Below the sample's noise, the search would only fit
+  // that.
+  double compute_deviation() { return std::sqrt(std::max(estimate_variance(1), 0.0) + compute_noise(1)); }
 
  private:
+  static constexpr uint32_t kLabelMaskCount = 62;
+
   struct Choice {
     size_t field = 0;
     size_t cut = 0;
     bool operator==(const Choice&) const = default;
   };
+
+  // Returns infinity as soon as the cost evidently exceeds `max_cost`, as it does in most steps.
+  double compute_cost(double deviation_cost, double max_cost) {
+    constexpr size_t kScreeningDivisor = 8;
+    const double ghost_cost = compute_ghost_cost();
+    const double max_deviation = (max_cost - ghost_cost) / deviation_cost;
+    if (max_deviation < std::sqrt(compute_noise(1))) return INFINITY;
+    if (estimate_variance(kScreeningDivisor) >
+        1.5 * max_deviation * max_deviation + 2 * compute_noise(kScreeningDivisor))
+      return INFINITY;
+    return ghost_cost + deviation_cost * compute_deviation();
+  }
+
+  // The relative variance of the loads of the labels, from 1 / `divisor` of each part.
+  double estimate_variance(size_t divisor) {
+    const size_t part_size = term_labels_.size() / part_count_;
+    const size_t count = part_size / divisor;
+    uint64_t pair_count = 0;
+    for (size_t part = 0; part < part_count_; ++part) {
+      std::ranges::fill(counts_, 0);
+      for (const uint16_t label : std::span(term_labels_).subspan(part * part_size, count))
+        pair_count += counts_[label]++;
+    }
+    return 2.0 * static_cast<double>(pair_count * counts_.size()) /
+               static_cast<double>(part_count_ * count * (count - 1)) -
+           1;
+  }
+
+  // The standard error of estimate_variance for one uniform part.
+  [[nodiscard]] double compute_noise(size_t divisor) const {
+    return std::sqrt(2.0 * static_cast<double>(counts_.size())) * static_cast<double>(part_count_ * divisor) /
+           static_cast<double>(term_labels_.size());
+  }
+
+  // A source has a ghost for each label among its partners in a layer. Returns their mean cost.
+  double compute_ghost_cost() {
+    uint64_t local_count = 0;
+    uint64_t remote_count = 0;
+    for (size_t layer = 1; layer < gates_.layer_offsets.size(); ++layer) {
+      uint64_t used_indices = 0;
+      for (uint32_t gate = gates_.layer_offsets[layer - 1]; gate < gates_.layer_offsets[layer]; ++gate) {
+        // A layer has few distinct labels, so their indices rarely coincide. The index 0 is the source's own label.
+        const uint32_t index = gate_labels_[gate] == 0 ? 0 : 1 + gate_labels_[gate] % (kLabelMaskCount - 1);
+        used_indices |= uint64_t{1} << index;
+        SourceMask mask = gates_.source_masks[gate];
+        for (size_t word = 0; word < mask.words.size(); ++word) mask.words[word] |= label_masks_[index].words[word];
+        label_masks_[index] = mask;
+      }
+      for (; used_indices != 0; used_indices &= used_indices - 1) {
+        const int index = std::countr_zero(used_indices);
+        uint64_t count = 0;
+        for (uint64_t& word : label_masks_[index].words) count += std::popcount(std::exchange(word, 0));
+        (index == 0 ? local_count : remote_count) += count;
+      }
+    }
+    return (kLocalGhostCost * static_cast<double>(local_count) + kRemoteGhostCost * static_cast<double>(remote_count)) /
+           static_cast<double>(gates_.active_source_count + 1);
+  }
 
   void toggle_cut(const Cut& cut, uint32_t shift) {
     const auto factor = static_cast<uint16_t>(1U << shift);
@@ -223,71 +263,84 @@ class LabelAnnealer {
   std::vector<Label> mode_labels_;
   std::vector<uint16_t> term_labels_;
   std::vector<uint16_t> gate_labels_;
-  std::vector<uint64_t> gate_masks_;
-  std::vector<uint32_t> counts_ = {0};  // By label.
+  std::array<SourceMask, kLabelMaskCount> label_masks_;  // Zero between calls of compute_ghost_cost.
+  std::vector<uint32_t> counts_ = {0};                   // By label.
 };
+
+using CutCandidate = std::pair<ModeList, ImagePattern>;
+
+// Returns the images that the fields of a search have. Most searches take those of the most frequent kind of candidate.
+// The others have only symmetric cuts, which suit a lattice whose candidates are of many kinds.
+ImagePattern choose_field_pattern(const std::map<ImagePattern, size_t>& pattern_counts, uint32_t search_index) {
+  const ImagePattern& pattern =
+      std::ranges::max_element(pattern_counts, {}, [](const auto& entry) { return entry.second; })->first;
+  return search_index % 3 == 1 ? ImagePattern(pattern.size()) : pattern;
+}
 
 }  // namespace
 
-std::optional<UniformLabels> search_uniform_labels(const LayerContext& context, const matrix::BranchTable& branches,
-                                                   const matrix::PlacementSample& sample, size_t part_count,
-                                                   size_t worker_count) {
+UniformLabels search_uniform_labels(const LayerContext& context, const LabelSearchInput& input) {
   const OrbitMap& orbits = context.hasher.get_orbits();
-  std::vector<std::pair<ModeList, ImagePattern>> candidates;
+  const matrix::PlacementSample& sample = input.sample;
+  // Each candidate has a symmetric cut, and each of its images may have a cut with the images of the fields.
+  std::vector<CutCandidate> symmetric_candidates;
+  std::vector<CutCandidate> candidates;
   std::map<ImagePattern, size_t> pattern_counts;
-  for (const matrix::LabelCandidate& candidate : matrix::list_label_candidates(context, branches, sample)) {
-    ImagePattern pattern = find_image_pattern(context.hasher, candidate.front().modes);
+  for (const matrix::LabelCandidate& candidate : matrix::list_label_candidates(context, input.branches, sample)) {
+    const ImagePattern pattern = find_image_pattern(context.hasher, candidate.front().modes);
     if (count_images(pattern) > kMaxImageCount || count_images(pattern) != candidate.size()) continue;
     ++pattern_counts[pattern];
+    symmetric_candidates.emplace_back(candidate.front().modes, pattern);
     for (const matrix::ModeParity& parity : candidate)
       candidates.emplace_back(parity.modes, find_image_pattern(context.hasher, parity.modes));
   }
-  if (candidates.empty()) return std::nullopt;
-  // The fields have the images of the most frequent kind of candidate.
-  const ImagePattern& pattern =
-      std::ranges::max_element(pattern_counts, {}, [](const auto& entry) { return entry.second; })->first;
-  for (const ModeList& modes : list_layer_parities(context.hasher, context.period_layers))
+  if (candidates.empty()) return {};
+  for (const ModeList& modes : list_layer_parities(context.hasher, context.period_layers)) {
     candidates.emplace_back(modes, find_image_pattern(context.hasher, modes));
-  std::erase_if(candidates, [&](const auto& candidate) { return !determines_pattern(pattern, candidate.second); });
-  const GateSample gates(context, sample.get_sources());
-  std::vector<Cut> cuts(2 * candidates.size());
+    if (count_images(candidates.back().second) <= kMaxImageCount) symmetric_candidates.push_back(candidates.back());
+  }
+  const ImagePattern pattern = choose_field_pattern(pattern_counts, input.search_index);
+  const auto image_count = static_cast<uint32_t>(count_images(pattern));
+  std::erase_if(candidates, [&](const CutCandidate& candidate) {
+    return image_count == 1 || !determines_pattern(pattern, candidate.second);
+  });
+  const GateSample gates(context, sample.get_sources(), input.source_values);
+  std::vector<Cut> cuts(candidates.size() + symmetric_candidates.size());
   Reservation reservation(context.budget);
   reservation.set_bytes(cuts.size() *
                         (sample.get_terms().size() * sizeof(uint16_t) + orbits.get_mode_count() * sizeof(Label)));
   context.pool.run_tasks(cuts.size(), [&](size_t index, uint32_t) {
-    cuts[index] = make_cut(orbits, sample, gates, pattern, candidates[index % candidates.size()].first,
-                           index >= candidates.size());
+    const bool is_symmetric = index >= candidates.size();
+    const auto& [modes, own_pattern] =
+        is_symmetric ? symmetric_candidates[index - candidates.size()] : candidates[index];
+    cuts[index] = make_cut(orbits, sample, gates, is_symmetric ? own_pattern : pattern, modes, is_symmetric);
   });
 
   // Most orbits of labels have one label for each image.
-  const auto image_count = static_cast<uint32_t>(count_images(pattern));
   const auto count_bits = [&](size_t cell_size) {
-    return std::min<uint32_t>(std::lround(std::log2(worker_count * cell_size)), kMaxCellBitCount);
+    return std::min<uint32_t>(std::lround(std::log2(input.worker_count * cell_size)), kMaxCellBitCount);
   };
   const uint32_t bit_count = count_bits(image_count) < image_count ? count_bits(1) : count_bits(image_count);
-  const LabelAnnealer::Field symmetric_field{std::span(cuts).last(candidates.size()), 1};
-  std::vector<LabelAnnealer::Field> cell_fields(bit_count / image_count,
+  const LabelAnnealer::Field symmetric_field{std::span(cuts).last(symmetric_candidates.size()), 1};
+  std::vector<LabelAnnealer::Field> cell_fields(image_count == 1 ? 0 : bit_count / image_count,
                                                 {std::span(cuts).first(candidates.size()), image_count});
-  cell_fields.insert(cell_fields.end(), bit_count % image_count, symmetric_field);
+  cell_fields.insert(cell_fields.end(), bit_count - cell_fields.size() * image_count, symmetric_field);
 
-  std::vector<std::pair<double, std::vector<Label>>> results(
-      std::min<size_t>(kSearchCount, context.pool.get_thread_count()), {INFINITY, {}});
+  std::vector<UniformLabels> results(input.attempt_count);
   context.pool.run_tasks(results.size(), [&](size_t index, uint32_t) {
-    LabelAnnealer annealer(gates, cuts.front(), part_count, index);
+    LabelAnnealer annealer(gates, cuts.front(), input.part_count, uint64_t{input.search_index} << 32 | index);
     double cost = 0;
     matrix::run_vectorized(context.instruction_set,
-                           [&] { cost = annealer.append_fields(cell_fields, kCellDeviationCost, kCellStepCount); });
+                           [&] { cost = annealer.append_fields(cell_fields, kCellDeviationCost, input.step_count); });
     if (annealer.compute_deviation() > kMaxDeviation) return;
     matrix::run_vectorized(context.instruction_set, [&] {
-      for (uint32_t bit = 0; bit < kSliceBitCount; ++bit)
+      for (uint32_t bit = 0; bit < std::min(kMaxSliceBitCount, kMaxSearchedBitCount - bit_count); ++bit)
         annealer.append_fields({&symmetric_field, 1}, kSliceDeviationCost, kSliceStepCount);
     });
     if (matrix::is_closed_under_group(orbits, annealer.get_mode_labels()))
-      results[index] = {cost, annealer.get_mode_labels()};
+      results[index] = {annealer.get_mode_labels(), bit_count, cost};
   });
-  std::vector<Label>& labels = std::ranges::min_element(results)->second;
-  if (labels.empty()) return std::nullopt;
-  return UniformLabels{std::move(labels), bit_count};
+  return std::ranges::min(results, {}, &UniformLabels::cost);
 }
 
 }  // namespace paulimesh::layers
