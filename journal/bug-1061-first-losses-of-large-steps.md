@@ -8,6 +8,11 @@ Found by a model developer, while checking the fix of [bug 1060](bug-1060-late-l
 **Cause (read from the losses, not confirmed by a change).** Both steps have a rotation of 0.19. A loss grows 10 to 30 times from one period to the next, and in the first
 problem its value changes sign between the lags 0 and 1. The correction is a midpoint rule, whose error the bar takes as 4 times the squared rotation. That assumes a smooth loss.
 
-**Left to try.** A part for the rule's error from the second differences of the losses, in time and in the lag.
+**Tried, by arithmetic on the first problem.** Its total losses after the first three steps are 1.7e-7, 6.4e-6 and 6.4e-5, so the error exceeds the whole loss. A loss that
+grows exponentially has its centroid up to 0.17 periods from the midpoint. With the frequency that the bar's midpoint factor implies, that adds 1.8e-5, and leaves 0.99
+bars. Half the second difference of the losses leaves 0.9, but would also widen the bars of every step after a selection. Neither was built: the first has no margin, and the
+second needs a calibration.
+
+**Left to try.** Record a loss's magnitude at its actual lag, instead of the mean over all lags, and base the rule's error on that.
 
 **Test.** `test_bars_cover_the_first_losses_of_a_large_step` is expected to fail.

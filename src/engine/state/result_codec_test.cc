@@ -13,6 +13,7 @@ RunResult make_result(size_t repetition_count) {
   result.values = {std::vector(repetition_count, 0.1), std::vector(repetition_count, -0.2)};
   result.corrections = {std::vector(repetition_count, 0.3), {}};
   result.gradients = {{1, 2}, {3, 4}};
+  result.error_scales.missing_correlation = 0.5;
   result.operator_digest = "digest";
   result.refinement = {1e-3, {{{5}}, {{6}}, {{7}}}, "tolerance"};
   return result;
