@@ -32,8 +32,16 @@ with state vectors. Ten of them had been seen before the fix. Times are processo
 | Trusted steps | 508 | 452 |
 | Time in all; median | 56; 0.55 | 70; 0.75 |
 
-The whole cost falls on correlations whose signal is invisible. Those took about 0.1 s, and now take 0.05 to 2.3 s, or run to `max_terms`.
+The whole cost falls on values whose signal is invisible. Those took about 0.1 s, and now take 0.05 to 2.3 s, or run to `max_terms`.
 The job of the symptom, with 3e5 terms, takes 10 s instead of 0.1, and trusts 8 of its 16 steps. A correlation that is truly 0 pays too, since
-no run can tell it from these.
+no run can tell it from these, and so does a value that a symmetry keeps constant. These are 16 steps on 8x8 sites from columnar singlets, before and after:
+
+| Observable | Tolerance 0.01, 1e5 terms: seconds, with all steps trusted | Three cutoffs from 1e-4: steps within 0.01 |
+|---|---|---|
+| Spin, which is 0 | 0.15; 1.25 | 16; 6 |
+| Density, which is 1 | 0.21; 1.69 | 16; 3 |
+| Spin correlation of opposite corners | 0.20; 0.94 | 16; 2 |
+
+The double occupancy, a correlation of neighbors, two observables in a Fermi sea and 40 jobs of four calibration families with prepared states kept their trusted steps.
 
 **Not covered.** A state whose missing correlations all have three or more qubits is not detected. Term budgets have other bars.

@@ -5,7 +5,7 @@ import pytest
 PAIRS = [[0, 1], [2, 3], [4, 5], [6, 7]]
 
 
-@pytest.mark.parametrize("max_term_count", [3e3, 2e4])
+@pytest.mark.parametrize("max_term_count", [3e3, pytest.param(2e4, marks=pytest.mark.large)])
 def test_bar_covers_a_correlation_whose_signal_is_below_all_cutoffs(run_job, max_term_count):
     expected = 0.005136616  # From a state vector.
     model = {"type": "hubbard", "size": [2, 4], "interaction": 8, "time_step": 0.05, "steps": 16, "order": 2}
