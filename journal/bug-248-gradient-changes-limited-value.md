@@ -47,7 +47,7 @@ A gradient evaluates each final term in two states for each rotation with a para
 than these figures show. That was not measured.
 
 **Remaining.** If the shifted states exceed the limits of 64 MiB or 2e9 operations, or one has no efficient form although the point's has,
-the gradient still truncates the preparation. For clusters of 8 to 11 qubits, a sweep and a single point agree only to rounding.
+the gradient still truncates the preparation ([bug 1300](bug-1300-gradient-truncates-large-preparation.md)). For clusters of 8 to 11 qubits, a sweep and a single point agree only to rounding.
 
 **Tests.** `tests/local/test_parametric_preparation.py` and `ShiftedStatesTest`. In 200 random jobs on 6 to 8 qubits, with zero, tiny and Clifford angles, the values and
 derivatives at the cutoffs 0 and 1e-11 were within 1.5e-9 of those that 0.7.0 gives at the cutoff 0. No derivative of 600 exceeded 0.27 of its bar, and the

@@ -29,3 +29,21 @@ def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(run_job):
         "accuracy": {"tolerance": 1e-5},
     }
     assert run_job(job, exit_code=3)["error"]["layer"] < layer_count
+
+
+@mark_open_bug(1300)
+def test_gradient_changes_no_value_if_a_shifted_state_has_no_efficient_form(run_job):
+    """A quarter turn of the first gate joins 12 qubits in one cluster."""
+    gates = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(2, 14)), "parameter": "a"}]
+    gates += [{"pauli": "X2", "angle": 0.3}, {"pauli": "Z0 Z1", "angle": 0.5}]
+    job = {
+        "qubits": 14,
+        "prepare": {"gates": gates},
+        "circuit": {"gates": [{"pauli": "X1", "angle": 0.1}]},
+        "initial_states": ["+0" + "+" * 12],
+        "observable": [{"pauli": "Y0", "coefficient": 1}],
+        "parameters": [{"a": 0}],
+        "truncation": {"cutoff": 0, "max_weight": 1},
+    }
+    expected = run_job(job)["points"][0]["values"][0][0]
+    assert run_job(job | {"gradient": True})["points"][0]["values"][0][0] == pytest.approx(expected, abs=1e-12)
