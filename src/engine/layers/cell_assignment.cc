@@ -19,7 +19,6 @@ using matrix::Label;
 // A slice outside its cell has more ghosts, which cost more than an excess up to this ratio.
 constexpr double kMaxLoadRatio = 1.02;
 constexpr size_t kMaxAffinityCount = 64;
-constexpr double kRoomWeight = 1;
 
 matrix::TermMap make_class_map(const matrix::LabelClasses& classes, std::span<const uint32_t> class_owners,
                                size_t rank_count) {
@@ -121,7 +120,7 @@ class SliceOwners {
         if (ratio > compute_ratio(donor, 0) - kMinRatioGain) continue;
         const double room = std::min(compute_room(recipient), -compute_room(donor));
         const Move move{std::max(ratio - kMaxLoadRatio, 0.0),
-                        rank_affinities_[donor] - rank_affinities_[recipient] - kRoomWeight * room, slice, recipient};
+                        rank_affinities_[donor] - rank_affinities_[recipient] - room, slice, recipient};
         if (!best_move || move < *best_move) best_move = move;
       }
       for (const uint32_t recipient : recipients) rank_affinities_[recipient] = 0;

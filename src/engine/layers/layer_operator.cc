@@ -109,8 +109,7 @@ bool LayerOperator::shift_shares(std::span<const double> shares) {
   matrix::TermMap map = planner_.plan_slice_move(shares, list_loads(loads_, &WorkerLoad::work));
   if (map == context_.map) return false;
   const Phase move_phase("move", get_slot_count());
-  moved_count_ += move_slices(context_, stages_.value(), std::move(map),
-                              std::ranges::max(loads_, {}, &WorkerLoad::slot_count).slot_count);
+  moved_count_ += move_slices(context_, stages_.value(), std::move(map), loads_);
   has_period_loads_ = false;
   has_complete_lists_ = false;
   return true;

@@ -54,7 +54,7 @@ bool RebuildPolicy::lacks_memory() const {
 }
 
 std::vector<double> RebuildPolicy::compute_target_shares() const {
-  return lacks_memory() ? base_shares_ : speeds_.compute_shares();
+  return has_lacked_memory_ ? base_shares_ : speeds_.compute_shares();
 }
 
 void RebuildPolicy::record_period(std::span<const WorkerLoad> loads) {
@@ -62,6 +62,7 @@ void RebuildPolicy::record_period(std::span<const WorkerLoad> loads) {
   if (labeled_term_count_ == 0) labeled_term_count_ = term_count;
   growth_ = term_count / (sum_loads(loads_, &WorkerLoad::term_count) + 1);
   loads_.assign(loads.begin(), loads.end());
+  has_lacked_memory_ = has_lacked_memory_ || lacks_memory();
   speeds_.record_period(list_loads(loads, &WorkerLoad::work), list_loads(loads, &WorkerLoad::busy_nanoseconds));
   imbalance_ = compute_imbalance(loads_, &WorkerLoad::work, compute_target_shares());
   lost_work_ += sum_loads(loads_, &WorkerLoad::work) * std::max(imbalance_ - kAcceptedSliceImbalance, 0.0);
@@ -73,7 +74,7 @@ bool RebuildPolicy::is_slice_move_due(uint64_t remaining_period_count) const {
   // In periods: the passes over all terms and lists, and the transfer and new listing of all terms.
   constexpr double kPassCost = 0.25;
   constexpr double kTransferCost = 4;
-  if (lacks_memory()) return false;
+
   const double work = sum_loads(loads_, &WorkerLoad::work);
   const std::vector<double> shares = compute_target_shares();
   double surplus_work = 0;
@@ -94,18 +95,27 @@ std::vector<double> RebuildPolicy::start_slice_move() {
 bool RebuildPolicy::is_rebuild_due(uint64_t remaining_period_count, bool has_slices) const {
   constexpr double kTermRebuildWork = 160;
   constexpr double kMaxTermImbalance = 0.25;
+  constexpr double kMinMemoryGrowth = 1.01;
+  constexpr double kMaxShareRatio = 1.1;
   constexpr double kMinAbsentCount = 1 << 20;  // On each worker; partly filled blocks have fewer slots.
   const double term_count = sum_loads(loads_, &WorkerLoad::term_count);
   if (sum_loads(loads_, &WorkerLoad::slot_count) >
       1.5 * term_count + kMinAbsentCount * static_cast<double>(loads_.size()))
     return true;
+  // A worker with over its base share would run out of memory first, and only a rebuild frees the slots of its surplus.
+  if (lacks_memory() && growth_ > kMinMemoryGrowth) {
+    for (size_t rank = 0; rank < loads_.size(); ++rank) {
+      if (loads_[rank].has_spare_memory == 0 && planned_shares_[rank] > kMaxShareRatio * base_shares_[rank])
+        return true;
+    }
+  }
   // The entries of all sources are then built again.
   const double work = sum_loads(loads_, &WorkerLoad::work);
   const double rebuild_work = kTermRebuildWork * term_count + 1.5 * work;
   if (lost_work_ < rebuild_work / 4) return false;
   if (lacks_memory() && compute_imbalance(loads_, &WorkerLoad::term_count, base_shares_) > kMaxTermImbalance)
     return true;
-  return (!has_slices || lacks_memory()) &&
+  return !has_slices &&
          work * (imbalance_ - kAcceptedImbalance) / 2 * static_cast<double>(remaining_period_count) > rebuild_work;
 }
 
@@ -129,8 +139,8 @@ std::vector<double> RebuildPolicy::start_rebuild() {
   lost_work_ = 0;
   std::vector<double> shares = compute_target_shares();
   const double work = sum_loads(loads_, &WorkerLoad::work);
-  const bool has_spare_memory = !lacks_memory();
-  for (size_t rank = 0; rank < shares.size() && has_spare_memory; ++rank) {
+
+  for (size_t rank = 0; rank < shares.size() && !has_lacked_memory_; ++rank) {
     if (shares[rank] == 0) continue;
     const double drift = static_cast<double>(loads_[rank].work) / (work + 1) / planned_shares_[rank];
     shares[rank] /= std::sqrt(std::clamp(drift, 1 / kMaxDrift, kMaxDrift));

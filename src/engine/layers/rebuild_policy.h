@@ -56,8 +56,9 @@ class RebuildPolicy {
   std::vector<WorkerLoad> loads_;
   SpeedEstimator speeds_;
   std::vector<double> planned_shares_;
-  double labeled_term_count_ = 0;  // In the first period under the present labels.
-  double growth_ = 1;              // Of the term count in the last period.
+  double labeled_term_count_ = 0;   // In the first period under the present labels.
+  bool has_lacked_memory_ = false;  // The shares then no longer follow the speeds.
+  double growth_ = 1;               // Of the term count in the last period.
   double imbalance_ = 0;  // The largest relative excess of a worker's work over its target share, in the last period.
   double lost_work_ = 0;  // What the workers have spent on waiting for the most loaded one since the last move.
 };

@@ -44,6 +44,27 @@ int count_periods_until_move(double excess, uint64_t remaining_period_count) {
   return 0;
 }
 
+TEST(RebuildPolicyTest, FastWorkerReturnsItsSurplusWhenItsMemoryBecomesScarce) {
+  RebuildPolicy policy(std::array{1.0, 1.0});
+  std::array<WorkerLoad, 2> loads;
+  loads.fill(
+      {.term_count = 10'000'000, .work = 1'000'000'000, .busy_nanoseconds = 1'000'000'000, .has_spare_memory = 1});
+  loads[1].busy_nanoseconds *= 2;
+  for (int period = 0; period < 4; ++period) policy.record_period(loads);
+  EXPECT_GT(policy.start_slice_move()[0], 0.6);
+
+  loads[0].has_spare_memory = 0;
+  loads[0].term_count += 1'000'000;
+  policy.record_period(loads);
+  ASSERT_TRUE(policy.is_rebuild_due(40, true));
+  EXPECT_EQ(policy.start_rebuild()[0], 0.5);
+  EXPECT_FALSE(policy.is_rebuild_due(40, true));
+
+  loads[0].has_spare_memory = 1;
+  policy.record_period(loads);
+  EXPECT_FALSE(policy.is_slice_move_due(40));
+}
+
 TEST(RebuildPolicyTest, SlicesMoveOnceThatPays) {
   EXPECT_EQ(count_periods_until_move(0.3, 40), 2);
   EXPECT_EQ(count_periods_until_move(0.08, 40), 5);

@@ -113,7 +113,11 @@ bool loses_labels(const matrix::TermMap& old_map, const matrix::TermMap& new_map
 
 }  // namespace
 
-uint64_t move_slices(LayerContext& context, StageRunner& stages, matrix::TermMap map, uint64_t max_slot_count) {
+uint64_t move_slices(LayerContext& context, StageRunner& stages, matrix::TermMap map,
+                     std::span<const WorkerLoad> loads) {
+  // Few terms of a slab move, so a batch has several slabs if memory allows.
+  const uint64_t batch_slab_count = std::ranges::all_of(loads, &WorkerLoad::has_spare_memory) ? 4 : 1;
+  const uint64_t max_slot_count = std::ranges::max(loads, {}, &WorkerLoad::slot_count).slot_count;
   clear_affected_flags(context, stages.get_stages(), map);
   const auto enlarge_index = [&] {
     stages.reserve_index(
@@ -123,7 +127,7 @@ uint64_t move_slices(LayerContext& context, StageRunner& stages, matrix::TermMap
   const bool is_donor = loses_labels(context.map.value(), map, context.workers.get_rank());
   context.map = std::move(map);
   stages.add_map_peers();
-  return transfer_foreign_terms(context, is_donor, max_slot_count, enlarge_index);
+  return transfer_foreign_terms(context, is_donor, max_slot_count, batch_slab_count, enlarge_index);
 }
 
 }  // namespace paulimesh::layers

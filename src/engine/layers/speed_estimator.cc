@@ -14,7 +14,7 @@ SpeedEstimator::SpeedEstimator(std::vector<double> base_shares)
 void SpeedEstimator::record_period(std::span<const double> works, std::span<const double> busy_nanoseconds) {
   constexpr double kEarlierPeriodWeight = 0.85;
   // A longer pause counts as this deviation.
-  constexpr double kMaxPeriodDeviation = 0.7;
+  constexpr double kMaxPeriodDeviation = 1.2;
   std::vector<double> deviations(base_shares_.size());
   double deviation_sum = 0;
   double time_sum = 0;
@@ -43,7 +43,8 @@ std::vector<double> SpeedEstimator::compute_shares() const {
   // A shorter time is mostly overhead. A member that is slower than the bound is left to the ShareBalancer.
   constexpr double kMinMeasuredNanoseconds = 2e8;
   constexpr double kMinPeriodCount = 2.5;
-  constexpr double kMinShareFactor = 0.65;
+  constexpr double kMinShareFactor = 0.4;
+  // A larger share could exceed what the scheduler has reserved.
   constexpr double kMaxShareFactor = 1.3;
   // Successive periods share some of their noise.
   constexpr double kNoiseFactor = 2;
@@ -58,7 +59,14 @@ std::vector<double> SpeedEstimator::compute_shares() const {
   std::vector<double> shares = base_shares_;
   for (size_t rank = 0; rank < shares.size(); ++rank)
     shares[rank] *= std::clamp(std::exp(factor * deviation_sums_[rank]), kMinShareFactor, kMaxShareFactor);
-  return normalize_shares(shares);
+  shares = normalize_shares(shares);
+  double max_factor = kMaxShareFactor;
+  for (size_t rank = 0; rank < shares.size(); ++rank) {
+    if (base_shares_[rank] > 0) max_factor = std::max(max_factor, shares[rank] / base_shares_[rank]);
+  }
+  for (size_t rank = 0; rank < shares.size(); ++rank)
+    shares[rank] = std::lerp(base_shares_[rank], shares[rank], (kMaxShareFactor - 1) / (max_factor - 1));
+  return shares;
 }
 
 }  // namespace paulimesh::layers

@@ -19,6 +19,12 @@ TEST(SpeedEstimatorTest, SharesFollowLastingDifferences) {
   EXPECT_THAT(estimator.compute_shares(), match_shares({0.6, 0, 0.4}));
 }
 
+TEST(SpeedEstimatorTest, NoShareGrowsByOverThreeTenths) {
+  SpeedEstimator estimator({0.5, 0.5});
+  for (int period = 0; period < 5; ++period) estimator.record_period(std::vector{1.0, 1.0}, std::vector{2e8, 2e9});
+  EXPECT_THAT(estimator.compute_shares(), match_shares({0.65, 0.35}));
+}
+
 TEST(SpeedEstimatorTest, AlternatingDelaysChangeNoShare) {
   SpeedEstimator estimator({0.25, 0.25, 0.25, 0.25});
   for (size_t period = 0; period < 20; ++period) {

@@ -197,10 +197,8 @@ uint64_t rebuild_store(LayerContext& context, const std::optional<matrix::TermMa
 }
 
 uint64_t transfer_foreign_terms(LayerContext& context, bool is_donor, uint64_t max_slot_count,
-                                const std::function<void()>& enlarge_index) {
-  // Few terms of a slab move.
-  constexpr uint64_t kBatchSlabCount = 4;
-  constexpr uint64_t kTaskBlockCount = kBatchSlabCount * kTransferBlockCount;
+                                uint64_t batch_slab_count, const std::function<void()>& enlarge_index) {
+  const uint64_t task_block_count = batch_slab_count * kTransferBlockCount;
   matrix::PerThread<uint64_t> sent_counts(context.pool);
   const auto erase_sent_term = [&](const PackedTerm&, Slot slot, bool is_sent) {
     if (is_sent) context.store->get_value(slot) = 0;
@@ -210,7 +208,7 @@ uint64_t transfer_foreign_terms(LayerContext& context, bool is_donor, uint64_t m
     context.pool.run_tasks(kTransferTaskCount, [&](size_t task, uint32_t thread_index) {
       sections[thread_index].select_task(task);
       sent_counts[thread_index] +=
-          route_terms(context, context.map, (batch * kTransferTaskCount + task) * kTaskBlockCount, kTaskBlockCount,
+          route_terms(context, context.map, (batch * kTransferTaskCount + task) * task_block_count, task_block_count,
                       sections[thread_index], erase_sent_term);
     });
   };
@@ -221,7 +219,7 @@ uint64_t transfer_foreign_terms(LayerContext& context, bool is_donor, uint64_t m
     };
     retry_with_larger_index([&] { context.pool.run_tasks(kTransferTaskCount, insert_task_terms); }, enlarge_index);
   };
-  exchange_batches(context, max_slot_count / (kBatchSlabCount * kSlabSize) + 1, route_batch, receive_batch);
+  exchange_batches(context, max_slot_count / (batch_slab_count * kSlabSize) + 1, route_batch, receive_batch);
   return sent_counts.compute_sum();
 }
 

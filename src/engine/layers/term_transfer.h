@@ -26,7 +26,7 @@ uint64_t rebuild_store(LayerContext& context, const std::optional<matrix::TermMa
 // Collective. Sends the terms that the context's map assigns to other workers, and leaves their slots absent. A worker
 // that is no donor has none. No worker has over `max_slot_count` slots. Returns the number of sent terms.
 uint64_t transfer_foreign_terms(LayerContext& context, bool is_donor, uint64_t max_slot_count,
-                                const std::function<void()>& enlarge_index);
+                                uint64_t batch_slab_count, const std::function<void()>& enlarge_index);
 
 // Repeats `action` after `enlarge_index` for as long as it throws BlockLimitReached.
 void retry_with_larger_index(const std::function<void()>& action, const std::function<void()>& enlarge_index);
