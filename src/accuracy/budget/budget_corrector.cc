@@ -135,16 +135,15 @@ double BudgetCorrector::get_min_residual_magnitude() const {
 }
 
 void BudgetCorrector::reset_preparation(size_t term_count) {
-  unprepared_terms_ = {0, term_count};
+  unprepared_term_count_ = term_count;
   thread_terms_.clear();
-  has_postponed_terms_ = false;
 }
 
 bool BudgetCorrector::can_prepare_evaluations() const {
   // Without a threshold, the selection is probably closed, and then nothing is evaluated.
   return terms_.has_placed_terms() &&
          (terms_.has_matrix() ? !terms_.get_matrix().get_bounds().is_closed : terms_.get_state().threshold > 0) &&
-         !(unprepared_terms_.is_empty() && std::ranges::all_of(thread_terms_, &std::vector<uint64_t>::empty));
+         !(unprepared_term_count_ == 0 && std::ranges::all_of(thread_terms_, &std::vector<uint64_t>::empty));
 }
 
 void BudgetCorrector::prepare_evaluations() {
@@ -161,27 +160,22 @@ void BudgetCorrector::prepare_evaluations() {
   const double max_magnitude = get_min_exact_magnitude();
   const double min_residual_magnitude = get_min_residual_magnitude();
   const bool expects_residuals = kExpectedThresholdMultiple * terms_.get_state().threshold >= min_residual_magnitude;
+  // Nearly all sources that are too small for a residual need it in a later window. They come last, since terms are
+  // listed in descending order.
   const auto needs_residual = [&](size_t term) {
-    return expects_residuals || std::abs(terms.values[term]) >= min_residual_magnitude;
+    return expects_residuals || term < terms.source_count || std::abs(terms.values[term]) >= min_residual_magnitude;
   };
-  std::atomic<size_t> next_term = unprepared_terms_.begin;
-  std::atomic<bool> has_postponed_terms = has_postponed_terms_;
+  std::atomic<ptrdiff_t> unlisted_count = static_cast<ptrdiff_t>(unprepared_term_count_);
   // Returns false if no term was left.
   const auto list_next_batch = [&](std::vector<uint64_t>& batch) {
-    const size_t begin = next_term.fetch_add(kBatchTermCount);
-    bool has_postponed_term = false;
-    for (size_t term = begin; term < std::min(begin + kBatchTermCount, unprepared_terms_.end); ++term) {
-      const matrix::Value magnitude = std::abs(terms.values[term]);
-      const bool has_residual = needs_residual(term);
-      has_postponed_term |= !has_residual;
-      if (magnitude >= max_magnitude || (magnitude == 0 && !has_residual)) continue;
+    const size_t end = std::max<ptrdiff_t>(unlisted_count.fetch_sub(kBatchTermCount), 0);
+    for (size_t term = end - std::min(end, kBatchTermCount); term < end; ++term) {
       const ReferenceValues::Record* const record = references.front().find_record(term);
-      if (record != nullptr && !record->has_lanes(has_residual))
+      if (record != nullptr && !record->has_lanes(needs_residual(term)) && std::abs(terms.values[term]) < max_magnitude)
         batch.push_back(make_sort_key(terms.get_modes(term).size(), term));
     }
     std::ranges::sort(batch, std::greater());
-    if (has_postponed_term) has_postponed_terms = true;
-    return begin < unprepared_terms_.end;
+    return end != 0;
   };
   // The stepping thread polls the connection, so all threads stop with it.
   std::atomic<bool> is_stopping = false;
@@ -209,15 +203,13 @@ void BudgetCorrector::prepare_evaluations() {
     if (thread_index == 0) is_stopping = true;
     thread_terms_[task] = std::move(batch);
   });
-  unprepared_terms_.begin = next_term;
-  has_postponed_terms_ = has_postponed_terms;
+  unprepared_term_count_ = std::max<ptrdiff_t>(unlisted_count, 0);
 }
 
 void BudgetCorrector::record_first_values() {
   const matrix::TermList& terms = terms_.get_terms();
   if (snapshots_.size() == 0) allocate_snapshots(terms.size());
   ++state_.snapshot_count;
-  if (unprepared_terms_.is_empty() && has_postponed_terms_) reset_preparation(terms.size());
   context_.pool.run_ranges(snapshots_.size(), kMinGroupRangeSize, [&](size_t begin, size_t end, uint32_t) {
     for (size_t group = begin; group < end; ++group) {
       std::copy_n(&terms.values[group * kGroupSize], std::min(kGroupSize, terms.size() - group * kGroupSize),

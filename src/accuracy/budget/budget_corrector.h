@@ -45,7 +45,7 @@ class BudgetCorrector final : public matrix::SelectionObserver {
   char* write_attachment(size_t term, bool includes_caches, char* output) const override;
   void read_attachment(size_t term, matrix::Value term_value, ByteReader reader) override;
 
-  // Whether prepare_evaluations has terms left in this period.
+  // Whether prepare_evaluations has terms left.
   [[nodiscard]] bool can_prepare_evaluations() const;
   // An idle task of the workers: evaluates terms ahead of time until the awaited message arrives. It changes no bit.
   void prepare_evaluations();
@@ -75,13 +75,6 @@ class BudgetCorrector final : public matrix::SelectionObserver {
     float absorption_share = 0;
   };
 
-  struct TermRange {
-    [[nodiscard]] bool is_empty() const { return begin >= end; }
-
-    size_t begin = 0;
-    size_t end = 0;
-  };
-
   // Lets prepare_evaluations start again, with the first `term_count` terms.
   void reset_preparation(size_t term_count);
   void allocate_snapshots(size_t term_count);
@@ -107,9 +100,8 @@ class BudgetCorrector final : public matrix::SelectionObserver {
   TermEvaluator evaluator_;
   matrix::MappedArray<SnapshotGroup> snapshots_;
   // The progress of prepare_evaluations.
-  TermRange unprepared_terms_;
+  size_t unprepared_term_count_ = 0;                 // The first terms, which no thread has listed yet.
   std::vector<std::vector<uint64_t>> thread_terms_;  // The rest of each thread's batch, as keys of make_sort_key.
-  bool has_postponed_terms_ = false;                 // Some were too small for a residual, and may grow.
 };
 
 }  // namespace paulimesh

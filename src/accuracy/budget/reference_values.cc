@@ -39,13 +39,16 @@ void ReferenceValues::compute_record(Record& record, std::span<const Mode> modes
 
 char* ReferenceValues::write_record(size_t term, char* output) const {
   if (!stores_values_) return output;
-  const bool is_set = term < records_.size() && records_[term].value.is_set();
-  output = write_value<uint8_t>(output, is_set ? 1 : 0);
-  return is_set ? write_value(output, records_[term]) : output;
+  const Record record = term < records_.size() ? records_[term] : Record();
+  output = write_value<uint8_t>(output, record.residual.is_set() ? 2 : record.value.is_set() ? 1 : 0);
+  if (record.value.is_set()) output = write_value(output, record.value);
+  return record.residual.is_set() ? write_value(output, record.residual) : output;
 }
 
 void ReferenceValues::read_record(size_t term, ByteReader& reader) {
-  if (stores_values_ && reader.read_value<uint8_t>() != 0) records_[term] = reader.read_value<Record>();
+  const uint8_t set_count = stores_values_ ? reader.read_value<uint8_t>() : 0;
+  if (set_count >= 1) records_[term].value = reader.read_value<PackedLanes>();
+  if (set_count >= 2) records_[term].residual = reader.read_value<PackedLanes>();
 }
 
 void ReferenceValues::reorder_terms(std::span<const uint32_t> origins) {
