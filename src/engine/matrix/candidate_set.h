@@ -108,7 +108,7 @@ class CandidateSet {
     std::vector<uint32_t> positions;
     std::vector<int> priorities;
     std::vector<LocalBranch> local_branches;
-    std::vector<uint64_t> remote_branches;
+    std::vector<uint32_t> remote_branches;
     std::vector<Delivery> deliveries;
     std::vector<int64_t> score_counts;  // Its changes of the histogram.
   };

@@ -9,18 +9,18 @@
 namespace paulimesh::matrix {
 namespace {
 
-std::string encode_operands(std::vector<Value> operands) {
+std::string encode_operands(std::vector<Value> operands, InstructionSet instruction_set = detect_instruction_set()) {
   std::string bytes;
-  append_operands(detect_instruction_set(), operands, bytes);
+  append_operands(instruction_set, operands, bytes);
   return bytes;
 }
 
-std::vector<Value> decode_operands(const std::string& bytes, size_t count) {
+std::vector<Value> decode_operands(const std::string& bytes, size_t count, InstructionSet instruction_set = detect_instruction_set()) {
   // An allocation of the exact size lets AddressSanitizer detect a read past the end.
   const std::vector<char> input(bytes.begin(), bytes.end());
   ByteReader reader({input.data(), input.size()});
   std::vector<Value> operands(count);
-  read_operands(detect_instruction_set(), reader, operands);
+  read_operands(instruction_set, reader, operands);
   if (!reader.is_at_end()) throw std::runtime_error("the input has further bytes");
   return operands;
 }
@@ -37,6 +37,22 @@ TEST(IntegerCodecTest, OperandsOfAnyWidthsAndDensityAreRestored) {
   }
 }
 
+TEST(IntegerCodecTest, InstructionSetsShareOneFormat) {
+  std::mt19937 random(2);
+  for (uint32_t max_width = 1; max_width <= 32; ++max_width) {
+    // The code of the longer arrays follows a sample, which may lack their rare symbols.
+    std::vector<Value> operands(370 + 7 * max_width * max_width);
+    for (Value& operand : operands)
+      operand = static_cast<Value>(random()) >> (31 - std::min(random() % max_width, random() % max_width));
+    const std::string expected_bytes = encode_operands(operands, InstructionSet::kBaseline);
+    for (const auto instruction_set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+      if (instruction_set > detect_instruction_set()) continue;
+      EXPECT_EQ(encode_operands(operands, instruction_set), expected_bytes);
+      EXPECT_EQ(decode_operands(expected_bytes, operands.size(), instruction_set), operands);
+    }
+  }
+}
+
 TEST(IntegerCodecTest, OneLargeOperandDoesNotWidenTheOthers) {
   std::vector<Value> operands(1000, -3);
   operands[1] = INT32_MAX;
@@ -50,7 +66,7 @@ TEST(IntegerCodecTest, ZerosTakeFarLessThanABit) {
 }
 
 TEST(IntegerCodecTest, WrongSizeIsAnError) {
-  // The longer array is decoded in parts.
+  // The longer array has several lanes.
   for (const size_t count : {40, 400}) {
     const std::string bytes = encode_operands(std::vector<Value>(count, 1000));
     for (size_t size = 0; size < bytes.size(); ++size)
@@ -62,11 +78,11 @@ TEST(IntegerCodecTest, WrongSizeIsAnError) {
 
 TEST(IntegerCodecTest, InvalidHeaderIsAnError) {
   using namespace std::string_literals;
-  const std::string padding(8, 0);
-  EXPECT_EQ(decode_operands("\0\1\0\0\0"s + padding, 3), std::vector<Value>(3));
-  // A code of 11 bits, two codes of 0 bits, 65 symbols, and 4 nonzero integers among 3.
-  for (const std::string& header : {"\0\1\13\0\0"s, "\0\2\0\0\0\0"s, "\0\101"s + std::string(65, 10) + "\0\0"s, "\5"s})
-    EXPECT_THROW(decode_operands(header + padding, 3), std::runtime_error);
+  const std::string empty_lane = "\0\0\0\1\0"s;
+  EXPECT_EQ(decode_operands("\0\0\0"s + empty_lane, 3), std::vector<Value>(3));
+  // A code of 10 bits, two codes of 0 bits, 65 symbols, and 4 nonzero integers among 3.
+  for (const std::string& header : {"\0\0\12"s, "\0\1\0"s, "\0\100"s + std::string(33, '\x99'), "\5"s})
+    EXPECT_THROW(decode_operands(header + empty_lane, 3), std::runtime_error);
 }
 
 TEST(OperandRoundingTest, RoundsHalvesAwayFromZero) {

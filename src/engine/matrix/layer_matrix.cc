@@ -101,13 +101,16 @@ class LayerMatrix::Builder {
   }
 
   // For an antisymmetric matrix W, the sum of y W y is 0. With pseudorandom y and weights, any lost, repeated or
-  // corrupt entry changes it, whatever the values of its terms.
+  // corrupt entry changes it, whatever the values of its terms. The local entries are antisymmetric by themselves, so
+  // those of the ghosts can have another y, which takes one byte in a message. It is odd, so only a single wrong column
+  // can go unnoticed, once in 256 times. The check of each product covers that column too.
   void verify_entries() {
     const uint64_t seed = mix_bits(context_.workers.get_rank());
     const auto hash_term = [seed](uint64_t term) {
       const uint64_t product = (term + seed) * 0x9e3779b97f4a7c15;
       return static_cast<Value>((product ^ product >> 29) * 0xbf58476d1ce4e5b9 >> 32 | 1);
     };
+    const auto hash_ghost = [&](uint64_t term) { return hash_term(term) >> 24; };
     PerThread<uint64_t> sums(context_.pool);
     matrix_.entry_counts_.resize(layer_count_);
     for (size_t layer = 0; layer < layer_count_; ++layer) {
@@ -115,7 +118,7 @@ class LayerMatrix::Builder {
       for (size_t index = 0; index < angles.size(); ++index)
         angles[index] = static_cast<double>(mix_bits(index << 8 | layer) >> 24 | 1);
       const std::vector<int64_t> weights = matrix_.list_weights(angles, 1);
-      const auto add_entries = [&](const RowBlockList& blocks, const auto& get_operand) {
+      const auto add_entries = [&](const RowBlockList& blocks, const auto& get_row_operand, const auto& get_operand) {
         context_.pool.run_tasks(blocks.size(), [&](size_t block_index, uint32_t thread_index) {
           const RowBlock& block = blocks[block_index];
           std::array<uint64_t, kMaxBlockRowCount> row_sums;
@@ -123,7 +126,9 @@ class LayerMatrix::Builder {
           for (const Entry& entry : block.get_entries(layer))
             row_sums[entry.row] += weights[entry.weight_index] * static_cast<uint64_t>(get_operand(entry.column));
           uint64_t sum = 0;
-          for (uint32_t row = 0; row < block.row_count; ++row) sum += row_sums[row] * hash_term(block.first_row + row);
+          run_vectorized(context_.instruction_set, [&] {
+            for (size_t row = 0; row < block.row_count; ++row) sum += row_sums[row] * get_row_operand(block.first_row + row);
+          });
           sums[thread_index] += sum;
         });
         for (size_t block = 0; block < blocks.size(); ++block)
@@ -131,16 +136,16 @@ class LayerMatrix::Builder {
       };
       bool has_local_entries = false;
       const auto add_local_entries = [&] {
-        if (!std::exchange(has_local_entries, true)) add_entries(matrix_.blocks_, hash_term);
+        if (!std::exchange(has_local_entries, true)) add_entries(matrix_.blocks_, hash_term, hash_term);
         return false;
       };
       if (matrix_.ghosts_) {
         const WorkerGroup::IdleTask idle_task(context_.workers, add_local_entries);
         const std::span<const Value> operands =
             matrix_.ghosts_->exchange_operands({layer}, [&](std::span<const uint32_t> terms, Value* sent_operands) {
-              std::ranges::transform(terms, sent_operands, hash_term);
+              std::ranges::transform(terms, sent_operands, hash_ghost);
             });
-        add_entries(matrix_.ghosts_->get_blocks(), [&](uint32_t column) { return operands[column]; });
+        add_entries(matrix_.ghosts_->get_blocks(), [&](uint64_t term) { return 2 * hash_ghost(term) + 1; }, [&](uint32_t column) { return 2 * operands[column] + 1; });
       }
       add_local_entries();
     }

@@ -269,6 +269,7 @@ void MatrixOperator::begin_window(const Window& window, SelectionObserver* obser
                 state_.tallies.removed_norm_squared);
   terms_ = std::move(selection.terms);
   state_.threshold = selection.threshold == 0 ? 0 : invert_logarithm(selection.threshold - kUnitPriority);
+  has_placed_terms_ = true;
   state_.selection_hash = hash_selection();
   redistribute_terms(observer, [&] {
     return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_);

@@ -95,7 +95,8 @@ class MatrixOperator {
   TermTotals verify_terms(std::vector<uint64_t>* stored_counts = nullptr);
 
   [[nodiscard]] const TermList& get_terms() const { return terms_; }
-  // Whether the terms and their attachments stay as they are for this window. That begins before its matrix is built.
+  // Whether the terms are those of the present window, and match their attachments. That begins after the selection, so
+  // a tenth of them may still move to other workers.
   [[nodiscard]] bool has_placed_terms() const { return has_placed_terms_; }
   [[nodiscard]] bool has_matrix() const { return matrix_ != nullptr; }
   [[nodiscard]] const LayerMatrix& get_matrix() const { return *matrix_; }

@@ -50,7 +50,7 @@ class BranchRouter {
   // `finder` has hashed the source.
   template <typename TagGetter, typename RemoteVisitor>
   LocalBranch* route_branches(std::span<const Mode> modes, std::span<const uint32_t> gates, const BranchFinder& finder,
-                              std::vector<uint64_t>& scratch, LocalBranch* __restrict output, const TagGetter& get_tag,
+                              std::vector<uint32_t>& scratch, LocalBranch* __restrict output, const TagGetter& get_tag,
                               const RemoteVisitor& visit_remote_branch) const {
     if (map_ == nullptr) {
       for (size_t index = 0; index < gates.size(); ++index) {
@@ -59,29 +59,39 @@ class BranchRouter {
       }
       return output + gates.size();
     }
-    if (scratch.size() < 2 * gates.size()) scratch.resize(2 * gates.size());
-    uint64_t* const local_indices = scratch.data() + gates.size();
-    uint64_t* local_end = local_indices;
-    uint64_t* remote_end = scratch.data();
+    if (scratch.size() < 3 * gates.size()) scratch.resize(3 * gates.size());
+    uint32_t* const owners = scratch.data();
+    uint32_t* const local_indices = owners + gates.size();
+    uint32_t* const remote_indices = local_indices + gates.size();
     const Label source_label = map_->get_label(modes);
-    // Few labels need a fingerprint. The owners are unpredictable, so no jump depends on them.
+    // The owners and the labels that need a fingerprint are unpredictable, so no jump depends on them.
+    uint32_t* hashed_end = local_indices;
     for (size_t index = 0; index < gates.size(); ++index) {
       const Label label = source_label ^ gate_labels_[gates[index]];
-      const uint32_t owner = map_->get_owner(
-          label, map_->needs_fingerprint(label) ? finder.locate_branch(gates[index]).fingerprint : Fingerprint{});
-      *local_end = index;
-      *remote_end = index << 32 | owner;
-      const size_t local_count = owner == rank_ ? 1 : 0;
+      const size_t hashed_count = map_->needs_fingerprint(label) ? 1 : 0;
+      owners[index] = map_->get_owner(label, Fingerprint{});
+      *hashed_end = index;
+      hashed_end += hashed_count;
+    }
+    for (const uint32_t index : std::span(local_indices, hashed_end)) {
+      owners[index] =
+          map_->get_owner(source_label ^ gate_labels_[gates[index]], finder.locate_branch(gates[index]).fingerprint);
+    }
+    uint32_t* local_end = local_indices;
+    uint32_t* remote_end = remote_indices;
+    const uint32_t rank = rank_;
+    for (size_t index = 0; index < gates.size(); ++index) {
+      const size_t local_count = owners[index] == rank ? 1 : 0;
+      *local_end = *remote_end = index;
       local_end += local_count;
       remote_end += 1 - local_count;
     }
-    for (const uint64_t index : std::span(local_indices, local_end)) {
+    for (const uint32_t index : std::span(local_indices, local_end)) {
       locate_branch(finder, gates[index], *output);
       output->tag = get_tag(index);
       ++output;
     }
-    for (const uint64_t remote : std::span(scratch.data(), remote_end))
-      visit_remote_branch(remote >> 32, static_cast<uint32_t>(remote));
+    for (const uint32_t index : std::span(remote_indices, remote_end)) visit_remote_branch(index, owners[index]);
     return output;
   }
 
@@ -102,52 +112,64 @@ enum BranchField : uint8_t {
 };
 using BranchFields = std::array<std::vector<uint32_t>, kBranchFieldCount>;
 
-// Writes one section for each peer, for one thread.
+// Writes one section for each peer, for one thread. It only logs the branches until it encodes them, since their peers
+// are unpredictable.
 class BranchWriter {
  public:
-  explicit BranchWriter(const MatrixContext& context)
-      : instruction_set_(context.instruction_set), peers_(context.workers.get_size()) {}
+  explicit BranchWriter(const MatrixContext& context);
 
-  // `modes` must stay valid until the next call. The receiver gets `source_tag` with them.
-  void set_source(std::span<const Mode> modes, uint32_t source_tag) {
-    modes_ = modes;
-    source_tag_ = source_tag;
-    ++source_number_;
+  // The receiver gets `source_tag` with `modes`.
+  void set_source(std::span<const Mode> modes, uint16_t source_tag) {
+    if (peers_.size() == 1) return;
+    if (++source_count_ % kFlushIntervalSourceCount == 0) encode_full_batches();
+    source_offset_ = sources_.size();
+    uint16_t* __restrict const entry = sources_.reserve_tail(kSourceHeaderSize + modes.size() + 1);
+    entry[0] = modes.size();
+    entry[1] = source_tag;
+    if (!modes.empty()) entry[kSourceHeaderSize] = modes[0];
+    for (size_t index = 1; index < modes.size(); ++index)
+      entry[kSourceHeaderSize + index] = modes[index] - modes[index - 1] - 1;
+    sources_.set_end(entry + kSourceHeaderSize + modes.size());
   }
 
   // `position` is the gate's result of BranchFinder::get_positions, and ascends within a source.
   void add_branch(uint32_t peer, uint32_t position, uint32_t branch_tag = 0) {
-    PeerSection& section = peers_[peer];
-    if (section.source_number != source_number_) add_source(section);
-    ++section.fields[kBranchCounts].back();
-    section.fields[kPositionGaps].push_back(position - std::exchange(section.least_position, position + 1));
-    section.fields[kBranchTags].push_back(branch_tag);
+    peers_[peer].branches.push_back({source_offset_, position, branch_tag});
     ++branch_count_;
   }
 
   [[nodiscard]] size_t get_branch_count() const { return branch_count_; }
 
-  // Completes the sections, which take_section would otherwise do.
+  // Completes the sections. It must precede take_section.
   void encode_batches();
   // Removes the section, which is empty without a branch. The count restarts.
   Section take_section(uint32_t peer);
 
  private:
+  static constexpr size_t kSourceHeaderSize = 2;
+  static constexpr size_t kFlushIntervalSourceCount = 128;
+
+  struct LoggedBranch {
+    uint32_t source_offset;
+    uint32_t position;
+    uint32_t tag;
+  };
   struct PeerSection {
     std::string bytes;
-    BranchFields fields;  // Of the batch that `bytes` lacks.
-    uint64_t source_number = 0;
-    uint32_t least_position = 0;
+    Buffer<LoggedBranch> branches;  // Those that `bytes` lacks.
   };
 
-  void add_source(PeerSection& section);
-  void encode_batch(PeerSection& section) const;
+  // Appends a batch with some of the first `branches`, and returns their number.
+  size_t encode_batch(std::span<const LoggedBranch> branches, std::string& output);
+  void encode_branches(PeerSection& section);
+  void encode_full_batches();
 
   InstructionSet instruction_set_;
   std::vector<PeerSection> peers_;
-  std::span<const Mode> modes_;
-  uint32_t source_tag_ = 0;
-  uint64_t source_number_ = 0;
+  Buffer<uint16_t> sources_;  // For each: its length, its tag, and the gap before each mode.
+  BranchFields fields_;
+  uint32_t source_offset_ = 0;
+  size_t source_count_ = 0;
   size_t branch_count_ = 0;
 };
 
@@ -168,10 +190,14 @@ class BranchReader {
   std::span<const Source> read_batch(ByteReader& reader);
 
  private:
+  // Sets `sources_` from `fields_`.
+  void decode_sources();
+
   InstructionSet instruction_set_;
   const BranchTable& branches_;
   BranchFields fields_;
   ModeList modes_;
+  std::vector<uint32_t> mode_gates_;  // Those of all modes of one source.
   std::vector<Source> sources_;
 };
 

@@ -108,7 +108,7 @@ class SourceLinker {
     BranchReader reader;
     Buffer<LocalBranch> lookups;
     std::vector<Probe> probes;
-    std::vector<uint64_t> remote_branches;
+    std::vector<uint32_t> remote_branches;
     std::vector<uint32_t> replies;
     std::vector<Buffer<Entry>> parts;       // As in RowBlock.
     std::vector<Buffer<Request>> requests;  // By peer: the branches that `writer` has.
