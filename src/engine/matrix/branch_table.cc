@@ -24,6 +24,7 @@ BranchTable::BranchTable(const MatrixContext& context, std::vector<Layer> layers
     }
   }
   gate_reservation_.set_bytes(gates_.capacity() * sizeof(Gate));
+  max_mode_gate_count_ = std::ranges::max(mode_offsets_);
   std::partial_sum(mode_offsets_.begin(), mode_offsets_.end(), mode_offsets_.begin());
   mode_gates_.assign_zeros(mode_offsets_.back());
   hashes_.assign_zeros(gates_.size() * hasher_.get_hash_count());
@@ -31,10 +32,12 @@ BranchTable::BranchTable(const MatrixContext& context, std::vector<Layer> layers
   signs_.assign_zeros(gates_.size() * chunk_count);
   std::vector<size_t> ends = mode_offsets_;
   uint32_t gate_index = 0;
+  ImageSigns::Factor factor;
   for (const Layer& layer : layers_) {
     for (const LayerStructure::Gate& gate : layer.structure->gates) {
       hasher_.hash_images(gate.generator, &hashes_[gate_index * hasher_.get_hash_count()]);
-      hasher_.get_signs().compute_signs(gate.generator, false, &signs_[gate_index * chunk_count]);
+      hasher_.get_signs().compute_signs(gate.generator, false, factor);
+      std::ranges::copy(factor.signs, &signs_[gate_index * chunk_count]);
       visit_anticommuting_modes(gate.generator, algebra, mode_count,
                                 [&](size_t mode) { mode_gates_[ends[mode]++] = gate_index; });
       ++gate_index;
@@ -47,7 +50,6 @@ BranchFinder::BranchFinder(const BranchTable& table)
       algebra_(table.get_hasher().get_orbits().get_algebra()),
       mapper_(table.get_hasher().get_orbits()),
       parities_(table.get_gates().size()),
-      source_hashes_(table.get_hasher().get_hash_count()),
-      source_signs_(table.get_hasher().get_signs().get_chunk_count()) {}
+      source_hashes_(table.get_hasher().get_hash_count()) {}
 
 }  // namespace paulimesh::matrix

@@ -35,6 +35,10 @@ class BranchTable {
   [[nodiscard]] std::span<const uint32_t> get_mode_gates(Mode mode) const {
     return {mode_gates_.data() + mode_offsets_[mode], mode_gates_.data() + mode_offsets_[mode + 1]};
   }
+  // Returns an upper bound on the sum of the sizes of get_mode_gates for this many distinct modes.
+  [[nodiscard]] size_t bound_gate_count(size_t mode_count) const {
+    return std::min(mode_count * max_mode_gate_count_, mode_gates_.size());
+  }
 
  private:
   const OrbitHasher& hasher_;
@@ -45,6 +49,7 @@ class BranchTable {
   Buffer<ImageSigns::Chunk> signs_;
   std::vector<size_t> mode_offsets_;
   Buffer<uint32_t> mode_gates_;
+  size_t max_mode_gate_count_ = 0;
 };
 
 // Lists the branches of one string at a time, for one thread. Results are valid until the next call of their method.
@@ -55,9 +60,8 @@ class BranchFinder {
   // Returns the gates that anticommute with the string.
   template <bool kRecordsPositions = false>
   std::span<const uint32_t> list_gates(std::span<const Mode> modes) {
-    size_t count = 0;
-    for (const Mode mode : modes) count += table_.get_mode_gates(mode).size();
-    if (count >= gates_.size()) gates_.resize(2 * count + 1);
+    const size_t count = table_.bound_gate_count(modes.size());
+    if (count >= gates_.size()) gates_.resize(count + 1);
     if (kRecordsPositions) positions_.resize(gates_.size());
     uint32_t* const positions = positions_.data();
     uint32_t* const gates = gates_.data();
@@ -96,7 +100,7 @@ class BranchFinder {
 
   // Must precede is_branch_negative.
   void compute_source_signs(std::span<const Mode> modes) {
-    table_.get_hasher().get_signs().compute_signs(modes, true, source_signs_.data());
+    table_.get_hasher().get_signs().compute_signs(modes, true, source_signs_);
     has_imaginary_source_ = has_imaginary_phase(algebra_, modes);
   }
   // Returns the sign between the coefficients of i G P and of its image, for the generator G and the source P.
@@ -104,7 +108,7 @@ class BranchFinder {
     const BranchTable::Gate& details = table_.get_gates()[gate];
     // The product is Hermitian. So the factor i and the phases of the three strings give -1 unless G and P have none.
     return table_.get_hasher().get_signs().is_product_negative(element, details.generator, table_.get_signs(gate),
-                                                               modes, source_signs_.data()) !=
+                                                               modes, source_signs_) !=
            (details.has_imaginary_phase || has_imaginary_source_);
   }
 
@@ -116,7 +120,7 @@ class BranchFinder {
   std::vector<uint32_t> gates_;
   std::vector<uint32_t> positions_;
   AlignedVector<uint64_t> source_hashes_;
-  std::vector<ImageSigns::Chunk> source_signs_;
+  ImageSigns::Factor source_signs_;
   bool has_imaginary_source_ = false;
 };
 

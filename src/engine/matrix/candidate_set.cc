@@ -77,7 +77,7 @@ CandidateSet::CandidateSet(const MatrixContext& context, const BranchTable& bran
       scratch_(context.pool, context, branches, rule) {
   const Algebra algebra = context.hasher.get_orbits().get_algebra();
   size_t mode_count = 0;
-  for (const BranchTable::Gate& gate : branches.get_gates()) mode_count += gate.generator.size();
+  for (const BranchTable::Gate& gate : branches.get_gates()) mode_count += gate.generator.size() + 1;
   // The gains refer to its elements.
   site_changes_.reserve(mode_count);
   for (const BranchTable::Gate& gate : branches.get_gates()) {
@@ -107,8 +107,8 @@ void CandidateSet::merge_proposals(const Merger& merge_proposal) {
                          deliveries.data() + std::min(first + kMergeBatchSize, deliveries.size()));
       };
       const auto prefetch_slots = [&](size_t first) {
-        prefetch_each(get_batch(first), [](const Delivery& delivery) { return delivery.slot; });
-        prefetch_each(get_batch(first), [](const Delivery& delivery) { return delivery.slot + 2; });
+        prefetch_each_into_l2(get_batch(first), [](const Delivery& delivery) { return delivery.slot; });
+        prefetch_each_into_l2(get_batch(first), [](const Delivery& delivery) { return delivery.slot + 2; });
       };
       prefetch_slots(0);
       visit_prefetched<kMergeBatchSize>(
@@ -118,7 +118,7 @@ void CandidateSet::merge_proposals(const Merger& merge_proposal) {
             for (auto& [proposal, source, slot] : batch) {
               slot = &table_.find_slot(proposal->branch.get_fingerprint(), slot);
               const uint32_t index = slot->get_index();
-              prefetch_address(index == FingerprintTable::kAbsent ? static_cast<const void*>(source)
+              prefetch_into_l2(index == FingerprintTable::kAbsent ? static_cast<const void*>(source)
                                                                   : &shard.candidates[index]);
             }
           },
@@ -345,10 +345,18 @@ void CandidateSet::propose_branches(std::span<const Mode> modes, int priority, O
   }
   scratch.penalties.set_source(modes);
   const int magnitude = priority + scratch.penalties.get_source_penalty();
-  size_t count = 0;
+  // Which branches pass is unpredictable, so no jump depends on it. The first loop leaves indices in `positions`.
+  uint32_t* const positions = scratch.positions.data();
+  size_t promising_count = 0;
   for (size_t index = 0; index < gates.size(); ++index) {
     const GateGain& gain = gains_[gates[index]];
-    if (priority + gain.priority < min_priority || magnitude + gain.magnitude < min_magnitude) continue;
+    positions[promising_count] = index;
+    const int margin = std::min(priority + gain.priority - min_priority, magnitude + gain.magnitude - min_magnitude);
+    promising_count += margin >= 0 ? 1 : 0;
+  }
+  size_t count = 0;
+  for (const uint32_t index : std::span(positions, promising_count)) {
+    const GateGain& gain = gains_[gates[index]];
     if (rule_.max_length != UINT32_MAX &&
         scratch.penalties.compute_branch_length(branches_.get_gates()[gates[index]].generator) > rule_.max_length)
       continue;
@@ -356,7 +364,7 @@ void CandidateSet::propose_branches(std::span<const Mode> modes, int priority, O
         std::min(magnitude + gain.magnitude - scratch.penalties.compute_branch_penalty(gain.sites),
                  priority - kMinPriorityDecay);
     scratch.gates[count] = gates[index];
-    scratch.positions[count] = scratch.finder.get_positions()[index];
+    positions[count] = scratch.finder.get_positions()[index];
     scratch.priorities[count] = branch_priority;
     count += branch_priority >= min_priority ? 1 : 0;
   }
@@ -377,13 +385,25 @@ void CandidateSet::propose_branches(std::span<const Mode> modes, int priority, O
 bool CandidateSet::propose_shard_branches(CandidateShard& shard, int min_priority, Outbox& outbox,
                                           Scratch& scratch) const {
   constexpr size_t kMaxSourceModeCount = size_t{1} << 24;
-  for (size_t index = 0; index < shard.candidates.size(); ++index) {
-    if (shard.pending_priorities[index] < min_priority) continue;
-    if (outbox.proposals.size() + outbox.remote_branches.get_branch_count() >= outbox_capacity_ ||
-        outbox.source_modes.size() >= kMaxSourceModeCount)
-      return false;
-    propose_branches(shard.get_modes(shard.candidates[index]), std::exchange(shard.pending_priorities[index], 0),
-                     outbox, scratch);
+  constexpr size_t kScanSize = 256;
+  std::array<uint32_t, kScanSize> indices;
+  for (size_t first = 0; first < shard.candidates.size(); first += kScanSize) {
+    const std::span priorities(&shard.pending_priorities[first], std::min(kScanSize, shard.candidates.size() - first));
+    if (std::ranges::max(priorities) < min_priority) continue;
+    size_t count = 0;
+    for (size_t offset = 0; offset < priorities.size(); ++offset) {
+      indices[count] = first + offset;
+      count += priorities[offset] >= min_priority ? 1 : 0;
+    }
+    const std::span sources(indices.data(), count);
+    prefetch_each_into_l2(sources, [&](uint32_t index) { return shard.get_modes(shard.candidates[index]).data(); });
+    for (const uint32_t index : sources) {
+      if (outbox.proposals.size() + outbox.remote_branches.get_branch_count() >= outbox_capacity_ ||
+          outbox.source_modes.size() >= kMaxSourceModeCount)
+        return false;
+      propose_branches(shard.get_modes(shard.candidates[index]), std::exchange(shard.pending_priorities[index], 0),
+                       outbox, scratch);
+    }
   }
   return true;
 }

@@ -12,14 +12,17 @@ namespace paulimesh::matrix {
 template <typename OperandVisitor, typename EntryVisitor>
 void GhostColumns::visit_links(const RemoteLinkList& list, std::vector<Positions>& positions,
                                const OperandVisitor& visit_operand, const EntryVisitor& visit_entry) {
-  size_t source_column = 0;
-  for (const RemoteLink& link : list.links) {
+  std::vector<size_t> source_columns(positions.size());
+  for (const RemoteLink link : list.links) {
     auto& [sent, received] = positions[link.layer];
     if (list.has_local_sources) {
-      if (link.is_first) visit_operand(sent[link.has_leaf]++, link.term);
+      if (link.is_first) visit_operand(sent[link.has_only_leaves]++, link.term);
       if (link.has_leaf) visit_entry(link.term, 2 * link.layer + 1, received[kLeaf]++, link.weight_index);
     } else {
-      if (link.is_first) source_column = received[link.has_leaf]++;
+      // The flags are unpredictable, so few jumps depend on them.
+      size_t& source_column = source_columns[link.layer];
+      source_column ^= (source_column ^ received[link.has_only_leaves]) & -size_t{link.is_first};
+      received[link.has_only_leaves] += link.is_first;
       if (link.has_leaf) visit_operand(sent[kLeaf]++, link.term);
       visit_entry(link.term, 2 * link.layer, source_column, link.weight_index ^ 1U);
     }
@@ -31,8 +34,11 @@ Buffer<GhostColumns::Positions> GhostColumns::compute_layout(std::span<const Rem
   list_positions.assign_zeros(link_lists.size() * layers_.size());
   context_.pool.run_tasks(link_lists.size(), [&](size_t list, uint32_t) {
     std::vector<Positions> counts(layers_.size());
-    const auto skip_item = [](auto...) {};
-    visit_links(link_lists[list], counts, skip_item, skip_item);
+    const Direction source_direction = link_lists[list].has_local_sources ? kSent : kReceived;
+    for (const RemoteLink link : link_lists[list].links) {
+      counts[link.layer][source_direction][link.has_only_leaves] += link.is_first;
+      counts[link.layer][1 - source_direction][kLeaf] += link.has_leaf;
+    }
     std::ranges::copy(counts, &list_positions[list * layers_.size()]);
   });
   // Calls `visit_position` with each element of `list_positions`, and with the count and the first index of its peer.

@@ -12,13 +12,14 @@
 namespace paulimesh::matrix {
 
 // One end of a pair of a source and a selected string on another worker. The links of one source with one peer are
-// consecutive, and sorted by `layer` and then by `has_leaf`.
+// consecutive. It is a single word, so that no read of a member waits for a store of another width.
 struct RemoteLink {
-  uint32_t term;                            // On this worker.
-  uint32_t weight_index : kWeightBitCount;  // Of the entry in the source's row.
-  uint32_t has_leaf : 1;                    // The other string is a leaf.
-  uint32_t is_first : 1;                    // Of its source, peer and layer.
-  uint32_t layer : 30 - kWeightBitCount;
+  uint64_t term : 32;                       // On this worker.
+  uint64_t weight_index : kWeightBitCount;  // Of the entry in the source's row.
+  uint64_t has_leaf : 1;                    // The other string is a leaf.
+  uint64_t is_first : 1;                    // Of its source, peer and layer.
+  uint64_t has_only_leaves : 1;             // For a first link: all those links have a leaf.
+  uint64_t layer : 29 - kWeightBitCount;
 };
 
 // The links that one section of branches has found. Both workers list those sections, and their links, in equal order.

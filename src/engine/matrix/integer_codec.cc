@@ -79,7 +79,8 @@ CodeLengths choose_code_lengths(const SymbolCounts& counts) {
 
 constexpr std::array<uint8_t, kCodeSpaceSize> kReversedCodes = [] {
   std::array<uint8_t, kCodeSpaceSize> codes{};
-  for (uint32_t code = 1; code < kCodeSpaceSize; ++code) codes[code] = codes[code / 2] / 2 | code << (kMaxCodeLength - 1);
+  for (uint32_t code = 1; code < kCodeSpaceSize; ++code)
+    codes[code] = codes[code / 2] / 2 | code << (kMaxCodeLength - 1);
   return codes;
 }();
 
@@ -196,11 +197,13 @@ std::span<uint32_t> view_as_unsigned(std::span<Value> operands) {
 }  // namespace
 
 // The next two are not inlined into callers of run_vectorized, which would each get a copy.
-__attribute__((noinline)) void append_integers(InstructionSet instruction_set, std::span<const uint32_t> integers, std::string& output) {
+__attribute__((noinline)) void append_integers(InstructionSet instruction_set, std::span<const uint32_t> integers,
+                                               std::string& output) {
   run_vectorized(instruction_set, [&] { append_any_integers(instruction_set, integers, output); });
 }
 
-__attribute__((noinline)) void read_integers(InstructionSet instruction_set, ByteReader& reader, std::span<uint32_t> integers) {
+__attribute__((noinline)) void read_integers(InstructionSet instruction_set, ByteReader& reader,
+                                             std::span<uint32_t> integers) {
   run_vectorized(instruction_set, [&] { read_any_integers(instruction_set, reader, integers); });
 }
 

@@ -10,8 +10,8 @@
 
 // An entropy code for arrays whose length the reader knows, and which is below 2^32. An integer's width and its
 // second-highest bit form a symbol of a prefix code that each array has for itself, and its lower bits are stored as
-// they are. An array of mostly zeros is stored as its other integers and the gaps between them. With AVX-512, an integer
-// takes under a nanosecond at each end.
+// they are. An array of mostly zeros is stored as its other integers and the gaps between them. With AVX-512, an
+// integer takes under a nanosecond at each end.
 namespace paulimesh::matrix {
 
 void append_integers(InstructionSet instruction_set, std::span<const uint32_t> integers, std::string& output);

@@ -15,7 +15,8 @@ std::string encode_operands(std::vector<Value> operands, InstructionSet instruct
   return bytes;
 }
 
-std::vector<Value> decode_operands(const std::string& bytes, size_t count, InstructionSet instruction_set = detect_instruction_set()) {
+std::vector<Value> decode_operands(const std::string& bytes, size_t count,
+                                   InstructionSet instruction_set = detect_instruction_set()) {
   // An allocation of the exact size lets AddressSanitizer detect a read past the end.
   const std::vector<char> input(bytes.begin(), bytes.end());
   ByteReader reader({input.data(), input.size()});

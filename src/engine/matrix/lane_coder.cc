@@ -8,9 +8,9 @@
 #include "engine/matrix/matrix_context.h"
 
 // The format is the number of words, the words, and the state of each lane. A group has one integer for each lane. It
-// takes up to three steps of at most one word: the codes with 8 low bits, the next 16 low bits, and the rest. After each
-// step, the decoder gives the next words to the lanes whose state is below kMinState, in their order. The encoder does
-// the reverse, from the last group to the first.
+// takes up to three steps of at most one word: the codes with 8 low bits, the next 16 low bits, and the rest. After
+// each step, the decoder gives the next words to the lanes whose state is below kMinState, in their order. The encoder
+// does the reverse, from the last group to the first.
 
 // NOLINTBEGIN(portability-simd-intrinsics)
 namespace paulimesh::matrix {
@@ -115,9 +115,15 @@ using LaneVector = uint32_t __attribute__((vector_size(sizeof(LaneStates))));
 
 PAULIMESH_AVX512_TARGET __m512i to_register(LaneVector vector) { return reinterpret_cast<__m512i>(vector); }
 PAULIMESH_AVX512_TARGET LaneVector to_lanes(__m512i vector) { return reinterpret_cast<LaneVector>(vector); }
-PAULIMESH_AVX512_TARGET LaneVector limit_lanes(LaneVector vector, uint32_t limit) { return vector < limit ? vector : limit; }
-PAULIMESH_AVX512_TARGET LaneVector subtract_saturated(LaneVector vector, uint32_t amount) { return vector - limit_lanes(vector, amount); }
-PAULIMESH_AVX512_TARGET LaneVector keep_low_bits(LaneVector bits, LaneVector counts) { return bits & ~(~LaneVector{} << counts); }
+PAULIMESH_AVX512_TARGET LaneVector limit_lanes(LaneVector vector, uint32_t limit) {
+  return vector < limit ? vector : limit;
+}
+PAULIMESH_AVX512_TARGET LaneVector subtract_saturated(LaneVector vector, uint32_t amount) {
+  return vector - limit_lanes(vector, amount);
+}
+PAULIMESH_AVX512_TARGET LaneVector keep_low_bits(LaneVector bits, LaneVector counts) {
+  return bits & ~(~LaneVector{} << counts);
+}
 PAULIMESH_AVX512_TARGET LaneVector count_step_bits(LaneVector low_bit_counts, uint32_t step) {
   if (step == 0) return limit_lanes(low_bit_counts, kFirstStepBitCount);
   return limit_lanes(subtract_saturated(low_bit_counts, get_step_offset(step)), kLaneWordBitCount);
@@ -131,8 +137,9 @@ PAULIMESH_AVX512_TARGET __m512i look_up_lanes(const uint16_t* table, LaneVector 
 
 // The next two equal encode_group and decode_group for `group_count` full groups.
 template <uint32_t kStepCount>
-__attribute__((noinline)) PAULIMESH_AVX512_TARGET uint16_t* encode_groups_avx512(const EncodingTable& table, const uint32_t* integers, const uint8_t* symbols,
-                               size_t group_count, LaneStates& lane_states, uint16_t* words) {
+__attribute__((noinline)) PAULIMESH_AVX512_TARGET uint16_t* encode_groups_avx512(
+    const EncodingTable& table, const uint32_t* integers, const uint8_t* symbols, size_t group_count,
+    LaneStates& lane_states, uint16_t* words) {
   constexpr __mmask16 kAllLanes = 0xffff;
   LaneVector states = to_lanes(_mm512_loadu_si512(lane_states.data()));
   for (size_t group = group_count; group-- > 0;) {
@@ -165,8 +172,11 @@ __attribute__((noinline)) PAULIMESH_AVX512_TARGET uint16_t* encode_groups_avx512
 }
 
 template <uint32_t kStepCount>
-__attribute__((noinline)) PAULIMESH_AVX512_TARGET const char* decode_groups_avx512(const DecodingTable& table, const char* words, const char* end, size_t group_count,
-                                 LaneStates& lane_states, uint32_t* integers) {
+__attribute__((noinline)) PAULIMESH_AVX512_TARGET const char* decode_groups_avx512(const DecodingTable& table,
+                                                                                   const char* words, const char* end,
+                                                                                   size_t group_count,
+                                                                                   LaneStates& lane_states,
+                                                                                   uint32_t* integers) {
   constexpr __mmask16 kAllLanes = 0xffff;
   LaneVector states = to_lanes(_mm512_loadu_si512(lane_states.data()));
   for (size_t group = 0; group < group_count; ++group) {

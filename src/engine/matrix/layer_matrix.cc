@@ -113,6 +113,7 @@ class LayerMatrix::Builder {
     const auto hash_ghost = [&](uint64_t term) { return hash_term(term) >> 24; };
     PerThread<uint64_t> sums(context_.pool);
     matrix_.entry_counts_.resize(layer_count_);
+    matrix_.source_pair_entry_counts_.resize(layer_count_);
     for (size_t layer = 0; layer < layer_count_; ++layer) {
       std::vector<double> angles(matrix_.totals_[layer].angles.size());
       for (size_t index = 0; index < angles.size(); ++index)
@@ -127,12 +128,15 @@ class LayerMatrix::Builder {
             row_sums[entry.row] += weights[entry.weight_index] * static_cast<uint64_t>(get_operand(entry.column));
           uint64_t sum = 0;
           run_vectorized(context_.instruction_set, [&] {
-            for (size_t row = 0; row < block.row_count; ++row) sum += row_sums[row] * get_row_operand(block.first_row + row);
+            for (size_t row = 0; row < block.row_count; ++row)
+              sum += row_sums[row] * get_row_operand(block.first_row + row);
           });
           sums[thread_index] += sum;
         });
         for (size_t block = 0; block < blocks.size(); ++block)
           matrix_.entry_counts_[layer] += blocks[block].get_entries(layer).size();
+        for (size_t block = 0; block < blocks.get_source_block_count(); ++block)
+          matrix_.source_pair_entry_counts_[layer] += blocks[block].get_source_entries(layer).size();
       };
       bool has_local_entries = false;
       const auto add_local_entries = [&] {
@@ -145,7 +149,9 @@ class LayerMatrix::Builder {
             matrix_.ghosts_->exchange_operands({layer}, [&](std::span<const uint32_t> terms, Value* sent_operands) {
               std::ranges::transform(terms, sent_operands, hash_ghost);
             });
-        add_entries(matrix_.ghosts_->get_blocks(), [&](uint64_t term) { return 2 * hash_ghost(term) + 1; }, [&](uint32_t column) { return 2 * operands[column] + 1; });
+        add_entries(
+            matrix_.ghosts_->get_blocks(), [&](uint64_t term) { return 2 * hash_ghost(term) + 1; },
+            [&](uint32_t column) { return 2 * operands[column] + 1; });
       }
       add_local_entries();
     }

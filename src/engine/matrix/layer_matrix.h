@@ -35,6 +35,8 @@ class LayerMatrix {
   [[nodiscard]] GhostColumns* get_ghosts() const { return ghosts_.get(); }
   // Of this worker, with those of the ghosts.
   [[nodiscard]] uint64_t get_entry_count(size_t layer) const { return entry_counts_[layer]; }
+  // The part of those that lies between two sources.
+  [[nodiscard]] uint64_t get_source_pair_entry_count(size_t layer) const { return source_pair_entry_counts_[layer]; }
   [[nodiscard]] const Layer& get_total(size_t layer) const { return totals_[layer]; }
   [[nodiscard]] size_t get_layer_count() const { return totals_.size(); }
   // Returns the index of the layer with this structure.
@@ -59,6 +61,7 @@ class LayerMatrix {
   std::vector<Buffer<Entry>> source_entries_;  // By block.
   std::unique_ptr<GhostColumns> ghosts_;
   std::vector<uint64_t> entry_counts_;
+  std::vector<uint64_t> source_pair_entry_counts_;
   MappedArray<float> absorption_rates_;
   MappedArray<float> dropped_angles_;
   BranchBounds bounds_;

@@ -99,11 +99,11 @@ struct LayerStepper::Product {
   // A block has too few entries to hide the latency of its first ones. `block_index` may be past the end.
   void prefetch_entries(const RowBlockList& blocks, size_t block_index) const {
     constexpr size_t kEntryCount = 256;
-    if (block_index + 1 < blocks.size()) prefetch_address(blocks[block_index + 1].offsets + 2 * layer);
+    if (block_index + 1 < blocks.size()) prefetch_into_l2(blocks[block_index + 1].offsets + 2 * layer);
     if (block_index >= blocks.size()) return;
     const std::span<const Entry> entries = get_entries(blocks[block_index]);
     for (size_t index = 0; index < std::min(kEntryCount, entries.size()); index += kCacheLineBytes / sizeof(Entry))
-      prefetch_address(&entries[index]);
+      prefetch_into_l2(&entries[index]);
   }
 };
 
@@ -247,13 +247,10 @@ void LayerStepper::exchange_operands(Product& product, std::span<ProductTotals> 
 }
 
 LayerStepper::ProductTotals LayerStepper::multiply_operands(const Product& product, ProductRate& rate) {
-  const RowBlockList& blocks = matrix_.get_blocks();
   const size_t block_count = count_blocks(product);
-  if (const GhostColumns* ghosts = matrix_.get_ghosts()) {
-    for (size_t index = 0; index < block_count; ++index) {
-      rate.work += blocks[index].row_count + product.get_entries(blocks[index]).size() +
-                   product.get_entries(ghosts->get_blocks()[index]).size();
-    }
+  if (matrix_.get_ghosts() != nullptr) {
+    rate.work += product.order <= 2 ? terms_.size() + matrix_.get_entry_count(product.layer)
+                                    : terms_.source_count + matrix_.get_source_pair_entry_count(product.layer);
   }
   const SecondsAdder timer(rate.seconds);
   constexpr size_t kMaxTaskBlockCount = 16;

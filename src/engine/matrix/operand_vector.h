@@ -30,7 +30,7 @@ class OperandVector {
  private:
   template <typename Copy>
   struct Reader {
-    void prefetch_operand(size_t index) const { prefetch_address(&copies[index]); }
+    void prefetch_operand(size_t index) const { prefetch_into_l2(&copies[index]); }
     [[nodiscard]] Value get_operand(size_t index) const {
       if (sizeof(Copy) < sizeof(Value) && copies[index] != std::numeric_limits<Copy>::min()) [[likely]]
         return copies[index];
@@ -63,7 +63,7 @@ class OperandVector {
       reader.prefetch_operand(entry.column);
     size_t index = 0;
     for (; index + kOperandDistance + kLineEntryCount <= entries.size(); index += kLineEntryCount) {
-      prefetch_address(&entries[std::min(index + kEntryDistance, entries.size() - 1)]);
+      prefetch_into_l2(&entries[std::min(index + kEntryDistance, entries.size() - 1)]);
 #pragma GCC unroll 8
       for (size_t offset = 0; offset < kLineEntryCount; ++offset)
         reader.prefetch_operand(entries[index + kOperandDistance + offset].column);

@@ -37,8 +37,7 @@ SignedString OrbitAnalyzer::find_representative(std::span<const Mode> modes) {
   return {representative_, image.is_negative};
 }
 
-std::optional<uint32_t> OrbitAnalyzer::compute_orbit_size(std::span<const Mode> representative) {
-  hasher_.hash_images(representative, hashes_.data());
+std::optional<uint32_t> OrbitAnalyzer::resolve_ties(std::span<const Mode> representative) {
   uint32_t stabilizer_order = 1;
   for (uint32_t element = 1; element < hasher_.get_order(); ++element) {
     if (hashes_[element] != hashes_[0]) continue;

@@ -110,9 +110,18 @@ class OrbitAnalyzer {
   SignedString find_representative(std::span<const Mode> modes);
   // Returns 0 if an element maps `representative` to its negative, so that its coefficient is always 0. Returns nothing
   // if two of its images have equal first hashes, with a probability of 2^-53 each; such an orbit cannot be stored.
-  std::optional<uint32_t> compute_orbit_size(std::span<const Mode> representative);
+  std::optional<uint32_t> compute_orbit_size(std::span<const Mode> representative) {
+    hasher_.hash_images(representative, hashes_.data());
+    uint64_t tie_count = 0;
+    for (size_t element = 0; element < hasher_.get_order(); ++element)
+      tie_count += hashes_[element] == hashes_[0] ? 1 : 0;
+    return tie_count == 1 ? hasher_.get_order() : resolve_ties(representative);
+  }
 
  private:
+  // The rest of compute_orbit_size, once `hashes_` is set.
+  std::optional<uint32_t> resolve_ties(std::span<const Mode> representative);
+
   const OrbitHasher& hasher_;
   StringMapper mapper_;
   AlignedVector<uint64_t> hashes_;

@@ -65,9 +65,10 @@ std::vector<SiteChange> list_site_changes(const SelectionRule& rule, std::span<c
   std::map<Mode, uint16_t> site_bits;
   for (const Mode mode : generator) site_bits[rule.mode_sites[mode].first_mode] |= rule.mode_sites[mode].bit;
   std::vector<SiteChange> changes;
-  changes.reserve(site_bits.size());
+  changes.reserve(site_bits.size() + 1);
   for (const auto& [first_mode, bits] : site_bits)
     changes.push_back({first_mode, bits, rule.mode_sites[first_mode].penalty});
+  changes.resize(changes.size() + changes.size() % 2);
   return changes;
 }
 

@@ -77,6 +77,7 @@ struct SiteChange {
   int penalty = 0;
 };
 
+// A change without a penalty makes their number even, so that gates on one and on two sites take the same jumps.
 std::vector<SiteChange> list_site_changes(const SelectionRule& rule, std::span<const Mode> generator);
 
 // Computes the penalties of a string and its branches, for one thread.
@@ -108,11 +109,14 @@ class PenaltyMeter {
     return length;
   }
 
+  // `changes` is a result of list_site_changes.
   [[nodiscard]] int compute_branch_penalty(std::span<const SiteChange> changes) const {
     int penalty = source_penalty_;
-    for (const SiteChange& change : changes) {
-      const uint16_t mask = site_masks_[change.first_mode];
-      penalty += ((mask == 0 ? 1 : 0) - (mask == change.bits ? 1 : 0)) * change.penalty;
+    for (size_t first = 0; first < changes.size(); first += 2) {
+      for (const SiteChange& change : changes.subspan(first).first<2>()) {
+        const uint16_t mask = site_masks_[change.first_mode];
+        penalty += ((mask == 0 ? 1 : 0) - (mask == change.bits ? 1 : 0)) * change.penalty;
+      }
     }
     return std::min(penalty, rule_.max_penalty);
   }

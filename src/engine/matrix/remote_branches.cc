@@ -17,8 +17,10 @@ template <size_t kGroupSize, typename Element>
 void copy_groups(const Element* __restrict input, size_t count, uint32_t* __restrict output) {
   size_t first = 0;
   do {
+    std::array<Element, kGroupSize> group;
+    std::memcpy(&group, input + first, sizeof(group));
 #pragma GCC unroll 1
-    for (size_t offset = 0; offset < kGroupSize; ++offset) output[first + offset] = input[first + offset];
+    for (size_t offset = 0; offset < kGroupSize; ++offset) output[first + offset] = group[offset];
     first += kGroupSize;
   } while (first < count);
 }
@@ -97,8 +99,11 @@ void BranchWriter::encode_full_batches() {
 }
 
 void BranchWriter::encode_batches() {
-  for (PeerSection& section : peers_) encode_branches(section);
-  sources_.clear();
+  for (PeerSection& section : peers_) {
+    encode_branches(section);
+    section.branches.release_memory();
+  }
+  sources_.release_memory();
 }
 
 Section BranchWriter::take_section(uint32_t peer) {
@@ -117,7 +122,8 @@ std::span<const BranchReader::Source> BranchReader::read_batch(ByteReader& reade
     return std::accumulate(fields_[field].begin(), fields_[field].end(), uint64_t{0});
   };
   const uint64_t source_count = reader.read_varint();
-  for (const BranchField field : {kKeyLengths, kSourceTags, kBranchCounts}) read_field(field, source_count, kBatchBranchCount);
+  for (const BranchField field : {kKeyLengths, kSourceTags, kBranchCounts})
+    read_field(field, source_count, kBatchBranchCount);
   read_field(kModeGaps, sum_field(kKeyLengths), kBatchModeCount + mode_count);
   for (const BranchField field : {kPositionGaps, kBranchTags})
     read_field(field, sum_field(kBranchCounts), kBatchBranchCount + branches_.get_gates().size());
@@ -136,6 +142,7 @@ void BranchReader::decode_sources() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     const std::span<Mode> modes(first_mode, fields_[kKeyLengths][index]);
     uint64_t least_mode = 0;
+    uint32_t* const mode_gates = reserve_integers(mode_gates_, branches_.bound_gate_count(modes.size()) + kGroupSize);
     size_t gate_count = 0;
     for (Mode& mode : modes) {
       least_mode += *mode_gap++;
@@ -143,8 +150,7 @@ void BranchReader::decode_sources() {
       mode = least_mode++;
       // The table's Buffer has padding.
       const std::span<const uint32_t> gates = branches_.get_mode_gates(mode);
-      copy_groups<kGroupSize>(gates.data(), gates.size(),
-                              reserve_integers(mode_gates_, gate_count + gates.size() + kGroupSize) + gate_count);
+      copy_groups<kGroupSize>(gates.data(), gates.size(), mode_gates + gate_count);
       gate_count += gates.size();
     }
 
@@ -154,7 +160,7 @@ void BranchReader::decode_sources() {
     for (uint32_t& gate : gates) {
       position += gate;
       if (position >= gate_count) throw std::runtime_error("a message has a branch with an invalid gate");
-      gate = mode_gates_[position++];
+      gate = mode_gates[position++];
     }
     sources_[index] = {modes, fields_[kSourceTags][index], gates,
                        std::span(fields_[kBranchTags]).subspan(first_branch, gates.size())};

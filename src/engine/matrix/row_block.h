@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/prefetch.h"
+#include "engine/matrix/prefetch_pipeline.h"
 #include "engine/matrix/term_list.h"
 
 namespace paulimesh::matrix {

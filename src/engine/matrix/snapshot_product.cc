@@ -43,7 +43,7 @@ std::string SnapshotProduct::encode_snapshots(std::span<const uint32_t> terms) c
   run_vectorized(instruction_set_, [&] {
     constexpr size_t kDistance = 16;
     for (size_t index = 0; index < terms.size(); ++index) {
-      prefetch_address(snapshots_ + terms[std::min(index + kDistance, terms.size() - 1)] * kSnapshotCount);
+      prefetch_into_l2(snapshots_ + terms[std::min(index + kDistance, terms.size() - 1)] * kSnapshotCount);
       const Operands operands = round_snapshots(snapshots_ + terms[index] * kSnapshotCount, rounding_);
       for (size_t snapshot = 0; snapshot < kSnapshotCount; ++snapshot) {
         residuals[snapshot * terms.size() + index] =

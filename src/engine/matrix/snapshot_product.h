@@ -69,8 +69,8 @@ class SnapshotProduct {
     while (!entries.empty()) {
       const std::span<const Entry> batch = entries.first(std::min(kBatchSize, entries.size()));
       entries = entries.subspan(batch.size());
-      prefetch_each(entries.first(std::min(kBatchSize, entries.size())),
-                    [&](const Entry& entry) { return columns + entry.column * kSnapshotCount; });
+      prefetch_each_into_l2(entries.first(std::min(kBatchSize, entries.size())),
+                            [&](const Entry& entry) { return columns + entry.column * kSnapshotCount; });
       for (const Entry& entry : batch) {
         const auto weight = static_cast<uint64_t>(weights[entry.weight_index]);
         const Operands operands = read_operands(columns + entry.column * kSnapshotCount);

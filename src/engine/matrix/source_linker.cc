@@ -96,7 +96,8 @@ class SourceLinker {
           analyzer(branches.get_hasher()),
           writer(context),
           reader(context, branches),
-          lookups(context.budget) {
+          lookups(context.budget),
+          links(context.budget) {
       while (parts.size() < 2 * branches.get_layers().size()) parts.emplace_back(context.budget);
       while (requests.size() < context.workers.get_size()) requests.emplace_back(context.budget);
     }
@@ -107,6 +108,9 @@ class SourceLinker {
     BranchWriter writer;
     BranchReader reader;
     Buffer<LocalBranch> lookups;
+    Buffer<RemoteLink> links;  // Of one section.
+    // By layer: one more than the index of the last link with RemoteLink::is_first, or 0.
+    std::vector<size_t> first_link_ends;
     std::vector<Probe> probes;
     std::vector<uint32_t> remote_branches;
     std::vector<uint32_t> replies;
@@ -125,18 +129,19 @@ class SourceLinker {
     return (branches_.get_gates()[gate].angle_class * weights_.orbit_sizes.size() + size_code) * 2 +
            ((flags & kIsNegative) != 0 ? 1 : 0);
   }
-  // Inserts a link among those of its source, which start at `first_link`.
-  void insert_link(uint32_t term, uint32_t gate, uint32_t size_code, uint8_t flags, size_t first_link,
-                   Buffer<RemoteLink>& links) const {
-    const RemoteLink link{term, get_weight_index(gate, size_code, flags), (flags & kIsLeaf) != 0, true,
-                          branches_.get_gates()[gate].layer};
-    const auto get_part = [](const RemoteLink& other) { return 2 * other.layer + other.has_leaf; };
-    size_t index = links.size();
-    links.push_back(link);
-    for (; index > first_link && get_part(links[index - 1]) > get_part(link); --index) links[index] = links[index - 1];
-    links[index] = link;
-    if (index > first_link && links[index - 1].layer == link.layer) links[index].is_first = false;
-    if (index + 1 < links.size() && links[index + 1].layer == link.layer) links[index + 1].is_first = false;
+  // Appends a link to those of its source, which start at `first_link`.
+  void append_link(uint32_t term, uint32_t gate, uint32_t size_code, uint8_t flags, size_t first_link,
+                   Scratch& scratch) const {
+    const uint32_t layer = branches_.get_gates()[gate].layer;
+    const bool has_leaf = (flags & kIsLeaf) != 0;
+    const size_t index = scratch.links.size();
+    size_t& layer_end = scratch.first_link_ends[layer];
+    const bool is_first = layer_end <= first_link;
+    layer_end = std::max(layer_end, (index + 1) * (is_first ? 1 : 0));
+    scratch.links.push_back({term, get_weight_index(gate, size_code, flags), has_leaf, is_first, is_first, layer});
+    RemoteLink link = scratch.links[layer_end - 1];
+    link.has_only_leaves &= has_leaf ? 1 : 0;
+    scratch.links[layer_end - 1] = link;
   }
 
   // Calls `visit_branch(source, lookup, flags, column)` for those of the scratch's lookups whose flags are not 0, in
@@ -150,7 +155,8 @@ class SourceLinker {
     visit_prefetched<kFilterBatchSize>(
         lookups,
         [&](auto batch) {
-          prefetch_each(batch, [&](const LocalBranch& lookup) { return index_.get_filter_word(lookup.second_hash); });
+          prefetch_each_into_l2(batch,
+                                [&](const LocalBranch& lookup) { return index_.get_filter_word(lookup.second_hash); });
         },
         [&](const LocalBranch& lookup) {
           end->lookup = &lookup;
@@ -158,9 +164,9 @@ class SourceLinker {
         });
     const auto prefetch_slots = [&](std::span<Probe> batch) {
       for (Probe& probe : batch) probe.slot = table.get_first_slot(probe.lookup->get_fingerprint());
-      prefetch_each(batch, [](const Probe& probe) { return probe.slot; });
+      prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot; });
       // A probe sequence may reach the next cache line.
-      prefetch_each(batch, [](const Probe& probe) { return probe.slot + 2; });
+      prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot + 2; });
     };
 
     BranchFinder& finder = scratch.finder;
@@ -239,8 +245,7 @@ class SourceLinker {
   }
 
   // Appends the BranchFlags of each branch to the replies.
-  void answer_sources(std::span<const BranchReader::Source> sources, Buffer<RemoteLink>& links,
-                      Scratch& scratch) const {
+  void answer_sources(std::span<const BranchReader::Source> sources, Scratch& scratch) const {
     BranchFinder& finder = scratch.finder;
     size_t linked_source = SIZE_MAX;
     size_t first_link = 0;
@@ -262,14 +267,14 @@ class SourceLinker {
           scratch, [&](size_t source) { return sources[source].modes; },
           [&](size_t source, const LocalBranch& lookup, uint8_t flags, uint32_t column) {
             scratch.replies[first_reply + (&lookup - scratch.lookups.data())] = flags;
-            if (std::exchange(linked_source, source) != source) first_link = links.size();
-            if (flags != kIsVanishing) insert_link(column, lookup.gate, sources[source].tag, flags, first_link, links);
+            if (std::exchange(linked_source, source) != source) first_link = scratch.links.size();
+            if (flags != kIsVanishing)
+              append_link(column, lookup.gate, sources[source].tag, flags, first_link, scratch);
           });
     }
   }
 
-  void record_reply(const Inbox::SectionView& reply, std::span<const Request> requests, Buffer<RemoteLink>& links,
-                    Scratch& scratch) {
+  void record_reply(const Inbox::SectionView& reply, std::span<Request> requests, Scratch& scratch) {
     ByteReader reader(reply.bytes);
     if (const uint64_t count = reader.read_varint(); count != requests.size()) {
       throw AccountingError(
@@ -277,31 +282,47 @@ class SourceLinker {
     }
     scratch.replies.resize(requests.size());
     read_integers(context_.instruction_set, reader, scratch.replies);
-    size_t first_link = 0;
+    // The flags are unpredictable, so no jump depends on whether they are 0.
+    size_t known_count = 0;
     for (size_t index = 0; index < requests.size(); ++index) {
+      const uint32_t flags = scratch.replies[index];
+      requests[known_count] = requests[index];
+      scratch.replies[known_count] = flags;
+      known_count += flags != 0 ? 1 : 0;
+    }
+    Buffer<RemoteLink>& links = scratch.links;
+    size_t first_link = 0;
+    for (size_t index = 0; index < known_count; ++index) {
       const auto [source, gate] = requests[index];
       const auto flags = static_cast<uint8_t>(scratch.replies[index]);
-      if (index > 0 && source != requests[index - 1].source) first_link = links.size();
-      if ((flags & kIsSelected) != 0) insert_link(source, gate, get_size_code(source), flags, first_link, links);
+      first_link = std::max(first_link, links.size() * (index > 0 && source != requests[index - 1].source ? 1 : 0));
+      if ((flags & kIsSelected) != 0) append_link(source, gate, get_size_code(source), flags, first_link, scratch);
       if (flags != kIsVanishing) continue;
       // The replies of several peers may name one source.
       AngleSums& angles = links_.branch_totals[source].effective_angles;
       std::atomic_ref(angles.squares) -= weights_.gate_angles[gate].squares;
       std::atomic_ref(angles.magnitudes) -= weights_.gate_angles[gate].magnitudes;
     }
-    links.set_end(
-        std::ranges::remove_if(links, [](RemoteLink link) { return !link.is_first && !link.has_leaf; }).begin());
+    RemoteLink* end = links.data();
+    for (const RemoteLink link : links) {
+      *end = link;
+      end += link.is_first | link.has_leaf;
+    }
+    links.set_end(end);
   }
 
-  // Calls `fill_links(section index, links, thread index)` for a new list for each section.
+  // Calls `fill_links(section index, scratch)` for each section, and stores the scratch's links as a new list.
   template <typename LinkFiller>
   void add_link_lists(const Inbox& inbox, bool has_local_sources, const LinkFiller& fill_links) {
     const size_t first_list = links_.remote_links.size();
     for (const Inbox::SectionView& section : inbox.get_sections())
       links_.remote_links.push_back({Buffer<RemoteLink>(context_.budget), section.peer, has_local_sources});
     context_.pool.run_tasks(inbox.get_sections().size(), [&](size_t section, uint32_t thread_index) {
-      Buffer<RemoteLink> links(context_.budget);
-      fill_links(section, links, thread_index);
+      Scratch& scratch = scratch_[thread_index];
+      Buffer<RemoteLink>& links = scratch.links;
+      links.clear();
+      scratch.first_link_ends.assign(branches_.get_layers().size(), 0);
+      fill_links(section, scratch);
       Buffer<RemoteLink>& stored_links = links_.remote_links[first_list + section].links;
       stored_links.assign_zeros(links.size());
       std::ranges::copy(links, stored_links.begin());
@@ -327,12 +348,11 @@ class SourceLinker {
   PendingInbox answer_branches(PendingInbox pending) {
     const Inbox inbox(context_, std::move(pending));
     std::vector<Section> replies(inbox.get_sections().size());
-    add_link_lists(inbox, false, [&](size_t index, Buffer<RemoteLink>& links, uint32_t thread_index) {
-      Scratch& scratch = scratch_[thread_index];
+    add_link_lists(inbox, false, [&](size_t index, Scratch& scratch) {
       scratch.replies.clear();
       for (ByteReader reader(inbox.get_sections()[index].bytes); !reader.is_at_end();) {
         const std::span<const BranchReader::Source> sources = scratch.reader.read_batch(reader);
-        run_vectorized(context_.instruction_set, [&] { answer_sources(sources, links, scratch); });
+        run_vectorized(context_.instruction_set, [&] { answer_sources(sources, scratch); });
       }
       replies[index].peer = inbox.get_sections()[index].peer;
       append_varint(replies[index].bytes, scratch.replies.size());
@@ -347,8 +367,8 @@ class SourceLinker {
       throw AccountingError(fmt::format("the other workers have answered {} sections of branches; expected {}",
                                         inbox.get_sections().size(), exchange.requests.size()));
     }
-    add_link_lists(inbox, true, [&](size_t index, Buffer<RemoteLink>& links, uint32_t thread_index) {
-      record_reply(inbox.get_sections()[index], exchange.requests[index], links, scratch_[thread_index]);
+    add_link_lists(inbox, true, [&](size_t index, Scratch& scratch) {
+      record_reply(inbox.get_sections()[index], exchange.requests[index], scratch);
     });
   }
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <atomic>
 
-#include "base/prefetch.h"
+#include "engine/matrix/prefetch_pipeline.h"
 
 namespace paulimesh::matrix {
 
@@ -22,8 +22,10 @@ TermIndex::TermIndex(const MatrixContext& context, const TermList& terms)
       const std::span fingerprints(batch.data(), std::min(kBatchSize, end - first));
       for (size_t offset = 0; offset < fingerprints.size(); ++offset)
         fingerprints[offset] = context.hasher.hash_string(terms.get_modes(first + offset));
-      prefetch_each(fingerprints, [&](const Fingerprint& fingerprint) { return table_.get_first_slot(fingerprint); });
-      prefetch_each(fingerprints, [&](const Fingerprint& fingerprint) { return get_filter_word(fingerprint.second); });
+      prefetch_each_into_l2(fingerprints,
+                            [&](const Fingerprint& fingerprint) { return table_.get_first_slot(fingerprint); });
+      prefetch_each_into_l2(fingerprints,
+                            [&](const Fingerprint& fingerprint) { return get_filter_word(fingerprint.second); });
       for (size_t offset = 0; offset < fingerprints.size(); ++offset) {
         const uint64_t hash = fingerprints[offset].second;
         std::atomic_ref(*get_filter_word(hash)).fetch_or(get_filter_mask(hash), std::memory_order_relaxed);

@@ -182,7 +182,7 @@ class SelectionWriter {
       size_t mode_count = 0;
       visit_prefetched<kBatchSize>(
           get_range(range),
-          [&](auto batch) { prefetch_each(batch, [&](uint64_t item) { return &get_candidate(item); }); },
+          [&](auto batch) { prefetch_each_into_l2(batch, [&](uint64_t item) { return &get_candidate(item); }); },
           [&](uint64_t& item) {
             const size_t term = &item - items.data();
             const Candidate& candidate = get_candidate(item);
@@ -199,7 +199,7 @@ class SelectionWriter {
     context_.pool.run_tasks(first_modes.size() - 1, [&](size_t range, uint32_t) {
       Mode* key_end = terms.key_modes.data() + first_modes[range];
       visit_prefetched<kBatchSize>(
-          get_range(range), [&](auto batch) { prefetch_each(batch, get_key); },
+          get_range(range), [&](auto batch) { prefetch_each_into_l2(batch, get_key); },
           [&](const uint64_t& item) {
             const size_t term = &item - items.data();
             const uint32_t origin = selection.origins[term];
