@@ -93,6 +93,7 @@ __attribute__((noinline)) void BranchWriter::encode_branches(PeerSection& sectio
 }
 
 void BranchWriter::encode_full_batches() {
+  next_flush_count_ = branch_count_ + kBatchBranchCount / 8;
   for (PeerSection& section : peers_) {
     if (section.branches.size() >= kBatchBranchCount / 2) encode_branches(section);
   }
@@ -107,7 +108,7 @@ void BranchWriter::encode_batches() {
 }
 
 Section BranchWriter::take_section(uint32_t peer) {
-  branch_count_ = 0;
+  branch_count_ = next_flush_count_ = 0;
   return {peer, std::exchange(peers_[peer].bytes, {})};
 }
 

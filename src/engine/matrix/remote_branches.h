@@ -121,7 +121,7 @@ class BranchWriter {
   // The receiver gets `source_tag` with `modes`.
   void set_source(std::span<const Mode> modes, uint16_t source_tag) {
     if (peers_.size() == 1) return;
-    if (++source_count_ % kFlushIntervalSourceCount == 0) encode_full_batches();
+    if (branch_count_ >= next_flush_count_) encode_full_batches();
     source_offset_ = sources_.size();
     uint16_t* __restrict const entry = sources_.reserve_tail(kSourceHeaderSize + modes.size() + 1);
     entry[0] = modes.size();
@@ -147,7 +147,6 @@ class BranchWriter {
 
  private:
   static constexpr size_t kSourceHeaderSize = 2;
-  static constexpr size_t kFlushIntervalSourceCount = 128;
 
   struct LoggedBranch {
     uint32_t source_offset;
@@ -169,7 +168,7 @@ class BranchWriter {
   Buffer<uint16_t> sources_;  // For each: its length, its tag, and the gap before each mode.
   BranchFields fields_;
   uint32_t source_offset_ = 0;
-  size_t source_count_ = 0;
+  size_t next_flush_count_ = 0;  // The `branch_count_` from which set_source calls encode_full_batches.
   size_t branch_count_ = 0;
 };
 

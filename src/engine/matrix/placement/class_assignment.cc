@@ -7,7 +7,7 @@
 #include <tuple>
 #include <utility>
 
-#include "engine/matrix/placement/graph_bisection.h"
+#include "engine/matrix/placement/owner_refinement.h"
 
 namespace paulimesh::matrix {
 namespace {
@@ -121,11 +121,6 @@ AssignmentNode make_child_node(const AssignmentNode& parent, std::span<const dou
   return child;
 }
 
-struct ClassPart {
-  uint16_t owner = 0;
-  double weight = 0;
-};
-
 class ClassAssigner {
  public:
   explicit ClassAssigner(const AssignmentInput& input)
@@ -185,12 +180,25 @@ class ClassAssigner {
     return rebalance_bisection(node.graph, first_share, biases);
   }
 
+  void refine_parts(const AssignmentNode& root, std::vector<std::vector<ClassPart>>& parts) const {
+    std::vector<std::vector<ClassPart>> vertex_parts;
+    std::vector<uint16_t> current_owners;
+    for (const uint32_t index : root.classes) {
+      vertex_parts.push_back(std::move(parts[index]));
+      const std::span<const uint16_t> owners = get_current_owners(index);
+      current_owners.push_back(owners.size() == 1 ? owners.front() : kNoOwner);
+    }
+    refine_owners({root.graph, input_.shares, current_owners, input_.move_cost}, vertex_parts);
+    for (size_t vertex = 0; vertex < vertex_parts.size(); ++vertex)
+      parts[root.classes[vertex]] = std::move(vertex_parts[vertex]);
+  }
+
   // Returns the parts of each class.
   [[nodiscard]] std::vector<std::vector<ClassPart>> divide_classes(ThreadPool& pool) const {
     std::vector<std::vector<ClassPart>> parts(weights_.size());
-    std::vector<AssignmentNode> nodes;
-    nodes.push_back(make_root_node(input_, weights_, changes_));
-    nodes.front().ranks = ranks_;
+    AssignmentNode root = make_root_node(input_, weights_, changes_);
+    root.ranks = ranks_;
+    std::vector<AssignmentNode> nodes = {root};
     while (!nodes.empty()) {
       std::vector<AssignmentNode> children(2 * nodes.size());
       pool.run_tasks(nodes.size(), [&](size_t index, uint32_t) {
@@ -209,6 +217,7 @@ class ClassAssigner {
       std::erase_if(children, [](const AssignmentNode& child) { return child.classes.empty(); });
       nodes = std::move(children);
     }
+    refine_parts(root, parts);
     return parts;
   }
 

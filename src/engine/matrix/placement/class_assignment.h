@@ -29,7 +29,7 @@ struct AssignmentInput {
   double move_cost = 0;
 };
 
-// Gives each worker its share of the work, by recursive bisection of the graph of the classes.
+// Gives each worker its share of the work, by recursive bisection of the graph of the classes and refine_owners.
 ClassOwners assign_classes(ThreadPool& pool, const AssignmentInput& input);
 
 }  // namespace paulimesh::matrix

@@ -14,9 +14,10 @@ constexpr size_t kEvaluationBatchSize = 8;
 // Added to the share of the branches that change a bit, because bits are few. A larger value favors even splits.
 constexpr double kBitCost = 0.01;
 // The search ends when a term's class has this small a part of a worker's terms on average.
-constexpr double kTargetClassesPerWorker = 32;
-// Limits on the number of all classes. Their assignment takes about 7 microseconds for each, in each window.
-constexpr size_t kMaxClassesPerWorker = 256;
+constexpr double kTargetClassesPerWorker = 128;
+// Limits on the number of all classes. Their assignment takes a few microseconds for each, in each window.
+constexpr size_t kMinClassLimitPerWorker = 256;
+constexpr size_t kMaxClassesPerWorker = 4096;
 constexpr size_t kMinClassLimit = 1 << 12;
 constexpr size_t kMaxClassLimit = 1 << 16;
 constexpr size_t kMinWorkerTermsPerClass = 128;
@@ -52,9 +53,9 @@ class LabelSearch {
       : context_(context),
         sample_(sample),
         worker_count_(worker_count),
-        max_class_count_(
-            std::min(kMaxClassesPerWorker * worker_count,
-                     std::clamp(term_count / worker_count / kMinWorkerTermsPerClass, kMinClassLimit, kMaxClassLimit))),
+        max_class_count_(std::clamp(term_count / worker_count / kMinWorkerTermsPerClass,
+                                    std::min(kMinClassLimitPerWorker * worker_count, kMinClassLimit),
+                                    std::min(kMaxClassesPerWorker * worker_count, kMaxClassLimit))),
         uncut_shares_(sample.get_gate_shares()),
         labels_{{}, std::vector<Label>(context.hasher.get_orbits().get_mode_count())},
         label_counts_(context.pool) {

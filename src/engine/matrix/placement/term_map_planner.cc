@@ -17,8 +17,9 @@ namespace {
 constexpr double kTermCost = 10;
 constexpr double kCrossingBranchCost = 0.9;
 constexpr double kMoveCost = 1.6 / 2;
-// When owners are rebalanced, all wait for the worker that sends the most terms: this multiple of the mean.
-constexpr double kBusiestSenderRatio = 3.5;
+// When owners are rebalanced, all wait for the worker that sends the most terms, about three times the mean. They
+// fill a part of that wait with evaluations.
+constexpr double kBusiestSenderRatio = 2;
 
 constexpr double kSampledSourceCount = 2048;      // And as many leaves.
 constexpr size_t kMaxWeighedTermCount = 1 << 17;  // On each worker.
