@@ -44,6 +44,10 @@ and a stop removes them.
 | Link into the user's state directory | Often another file system, and nobody would find the space |
 | Link in the highest writable ancestor | Covers a move of the parent, but writes into directories that the user has not named |
 
+In four runs on a loaded machine, `mv` took a cluster to a tmpfs under a stream of submissions, and all daemons were then killed.
+None of the 76 confirmed jobs was missing, 52 of which were confirmed during the move. Two runs moved the copy back to the same path.
+With 0.7.0, the cluster of a run did not start again, since the copy had torn two members' files.
+
 The costs follow only a read of the sentinel, as by a backup or `grep -r`. The workers' deleted files keep their space for 30 s,
 unless the disk is nearly full. The coordinators list the workers' files twice a second, in at most 5% of a core each. A deletion
 without `cluster down` leaves the retention directory. A link also hid a deletion from `RecentFiles`, which tested the link count.

@@ -11,6 +11,9 @@ from local_cluster import TIMEOUT_SECONDS, ClusterClient
 from test_backup import KEPT_JOB, list_statuses, run_job
 
 START_OPTIONS = ("--workers", 1, "--threads", 1, "--memory", "1GiB")
+# In a user namespace, root would lose its access to other users' directories, which may contain the executable.
+IS_ROOT = os.geteuid() == 0
+USER_OPTIONS = ("--user", "--preserve-credentials")
 
 
 class MountNamespace:
@@ -23,7 +26,7 @@ class MountNamespace:
         self.directory = self.mount_point / "cluster"
 
     def run_command(self, *arguments):
-        command = ["nsenter", f"--target={self.pid}", "--user", "--mount", "--preserve-credentials", *arguments]
+        command = ["nsenter", f"--target={self.pid}", "--mount", *([] if IS_ROOT else USER_OPTIONS), *arguments]
         environment = os.environ | {"XDG_STATE_HOME": str(self.state_directory)}
         return subprocess.run(
             list(map(str, command)), env=environment, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS
@@ -57,10 +60,10 @@ class MountNamespace:
 def namespace(tmp_path):
     for name in ("disk", "mount"):
         (tmp_path / name).mkdir()
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", "echo started && exec cat"]
+    command = ["unshare", "--mount", *([] if IS_ROOT else ["--map-root-user"]), "sh", "-c", "echo started && exec cat"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
         if (output := process.stdout.readline()) != b"started\n":
-            pytest.skip(f"cannot create a user namespace: {output.decode()}")
+            pytest.skip(f"cannot create a mount namespace: {output.decode()}")
         namespace = MountNamespace(process.pid, tmp_path.resolve())
         yield namespace
         namespace.stop_cluster()
