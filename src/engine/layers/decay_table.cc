@@ -23,15 +23,11 @@ DecayTable::Layout::Layout(std::span<const matrix::Layer> layers) {
     for (const auto& [attenuation, members] : generators_by_attenuation) {
       if ((members.size() >= kMinUniformCount) != is_uniform) continue;
       generators.insert(generators.end(), members.begin(), members.end());
-      if (is_uniform) {
-        generators.resize((generators.size() + 63) / 64 * 64);
-        word_attenuations.resize(generators.size() / 64, attenuation);
-      }
+      if (is_uniform) generators.resize((generators.size() + 63) / 64 * 64);
       attenuations.resize(generators.size(), attenuation);
     }
   }
   word_count = (generators.size() + 63) / 64;
-  word_attenuations.resize(word_count + GateMasks::kChunkWordCount);
 }
 
 DecayTable::DecayTable(MemoryBudget& budget, const OrbitMap& orbits, std::span<const matrix::Layer> layers)

@@ -33,18 +33,37 @@ class DecayTable {
  public:
   DecayTable(MemoryBudget& budget, const OrbitMap& orbits, std::span<const matrix::Layer> layers);
 
-  [[nodiscard]] int64_t compute_attenuation(std::span<const Mode> modes) const {
-    int64_t sum = 0;
-    masks_.visit_chunks(modes, [&](size_t first_word, const std::array<uint64_t, GateMasks::kChunkWordCount>& words) {
-      for (size_t word = 0; word < words.size(); ++word)
-        sum += std::popcount(words[word]) * layout_.word_attenuations[first_word + word];
-      for (size_t word = std::max(first_word, layout_.first_mixed_word);
-           word < std::min(first_word + words.size(), layout_.word_count); ++word) {
-        for (uint64_t bits = words[word - first_word]; bits != 0; bits &= bits - 1)
-          sum += layout_.attenuations[64 * word + std::countr_zero(bits)];
+  static constexpr size_t kMaxBatchSize = 32;
+
+  // `modes` has `length` modes for each of the at most kMaxBatchSize elements of `attenuations`. Each step has a loop
+  // over the strings, so that their latencies overlap.
+  void compute_attenuations(const Mode* modes, size_t length, std::span<int64_t> attenuations) const {
+    alignas(kCacheLineBytes) std::array<GateMasks::Words, kMaxBatchSize> masks;
+    std::ranges::fill(attenuations, 0);
+    for (size_t chunk = 0; chunk < masks_.get_chunk_count(); ++chunk) {
+      const size_t first_word = chunk * GateMasks::kChunkWordCount;
+      const size_t uniform_count =
+          std::min(std::max(layout_.first_mixed_word, first_word) - first_word, GateMasks::kChunkWordCount);
+      for (size_t index = 0; index < attenuations.size(); ++index)
+        masks_.compute_chunk(chunk, {modes + index * length, length}, masks[index]);
+      for (size_t word = 0; word < uniform_count; ++word) {
+        const int64_t attenuation = layout_.attenuations[64 * (first_word + word)];
+        for (size_t index = 0; index < attenuations.size(); ++index)
+          attenuations[index] += std::popcount(masks[index][word]) * attenuation;
       }
-    });
-    return sum;
+      if (uniform_count == GateMasks::kChunkWordCount || first_word + uniform_count == layout_.word_count) continue;
+      for (size_t index = 0; index < attenuations.size(); ++index) {
+        int64_t sum = 0;
+        GateMasks::visit_bits(masks[index], uniform_count,
+                              [&](size_t bit) { sum += layout_.attenuations[64 * first_word + bit]; });
+        attenuations[index] += sum;
+      }
+    }
+  }
+  [[nodiscard]] int64_t compute_attenuation(std::span<const Mode> modes) const {
+    int64_t attenuation = 0;
+    compute_attenuations(modes.data(), modes.size(), {&attenuation, 1});
+    return attenuation;
   }
   // The most that one further mode changes an attenuation.
   [[nodiscard]] int64_t get_max_mode_attenuation() const { return max_mode_attenuation_; }
@@ -56,7 +75,6 @@ class DecayTable {
 
     std::vector<const ModeList*> generators;  // By bit.
     std::vector<int64_t> attenuations;        // By bit.
-    std::vector<int64_t> word_attenuations;   // 0 for a mixed word.
     size_t first_mixed_word = 0;
     size_t word_count = 0;
   };

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "engine/layers/layer_context.h"
 
@@ -26,149 +27,200 @@ class EntryMultiplier {
   static constexpr size_t kChunkSize = 16;
 
   explicit EntryMultiplier(MemoryBudget& budget)
-      : slots_(budget),
-        codes_(budget),
-        operands_(budget),
-        orbit_sizes_(budget),
-        factors_(budget),
-        addresses_(budget),
-        integers_(budget),
-        floats_(budget),
-        sums_(budget) {}
+      : slots_(budget), codes_(budget), operands_(budget), orbit_sizes_(budget), chunks_(budget), sums_(budget) {}
+
+  // The arrays in which the caller stores a batch.
+  struct Input {
+    // Stores `count` entries of one source from the index `first` on. It may overwrite the following ones.
+    void store_entries(size_t first, const Slot* source_slots, const EntryCode* source_codes, size_t count, Value value,
+                       Value orbit_size) const {
+      size_t index = 0;
+      do {
+        std::memcpy(slots + first + index, source_slots + index, kChunkSize * sizeof(Slot));
+        std::memcpy(codes + first + index, source_codes + index, kChunkSize * sizeof(EntryCode));
+        std::fill_n(operands + first + index, kChunkSize, static_cast<float>(value));
+        std::fill_n(orbit_sizes + first + index, kChunkSize, orbit_size);
+        index += kChunkSize;
+      } while (index < count);
+    }
+
+    Slot* slots;
+    EntryCode* codes;
+    float* operands;
+    Value* orbit_sizes;
+    size_t capacity;
+  };
 
   // Makes room for `capacity` entries, and keeps the first `count`.
-  __attribute__((noinline)) void reserve_entries(size_t count, size_t capacity) {
-    capacity_ = 2 * capacity;
+  Input reserve_entries(size_t count, size_t capacity) {
     const auto reserve_buffer = [&](auto& buffer) {
       buffer.set_end(buffer.data() + count);
-      buffer.reserve_tail(capacity_ + kChunkSize - count);
+      buffer.reserve_tail(capacity + kChunkSize - count);
+      return buffer.data();
     };
-    reserve_buffer(slots_);
-    reserve_buffer(codes_);
-    reserve_buffer(operands_);
-    reserve_buffer(orbit_sizes_);
-  }
-  [[nodiscard]] size_t get_capacity() const { return capacity_; }
-
-  // Stores `count` entries of one source from the index `first` on. It may overwrite the following ones.
-  void store_entries(size_t first, const Slot* slots, const EntryCode* codes, size_t count, Value value,
-                     uint8_t orbit_size) {
-    Slot* const slot_output = slots_.data() + first;
-    EntryCode* const code_output = codes_.data() + first;
-    float* const operand_output = operands_.data() + first;
-    uint8_t* const size_output = orbit_sizes_.data() + first;
-    size_t index = 0;
-    do {
-      std::memcpy(slot_output + index, slots + index, kChunkSize * sizeof(Slot));
-      std::memcpy(code_output + index, codes + index, kChunkSize * sizeof(EntryCode));
-      std::fill_n(operand_output + index, kChunkSize, static_cast<float>(value));
-      std::memset(size_output + index, orbit_size, kChunkSize);
-      index += kChunkSize;
-    } while (index < count);
+    return {reserve_buffer(slots_), reserve_buffer(codes_), reserve_buffer(operands_), reserve_buffer(orbit_sizes_),
+            capacity};
   }
 
   // Adds the branches of the first `count` entries to their partners. Returns for each entry, and for the end, the sum
   // of the partners' branches before it, modulo 2^32.
   const uint32_t* multiply_entries(const SlotStore& store, const GroupTable& group, size_t count, StageTotals& totals) {
-    const Slot* const slots = slots_.data();
-    ValueAddress* __restrict const addresses = addresses_.reset_size(count);
-#pragma GCC unroll 4
-    for (size_t entry = 0; entry < count; ++entry)
-      prefetch_line(addresses[entry].value = &store.get_value(slots[entry]));
-
-    // The padding has the operand 0, so it applies no branch.
-    const size_t padded_count = (count + kChunkSize - 1) / kChunkSize * kChunkSize;
-    std::fill_n(operands_.data() + count, kChunkSize, 0.0F);
-    std::fill_n(orbit_sizes_.data() + count, kChunkSize, 0);
-    std::fill_n(codes_.data() + count, kChunkSize, 0);
-    const float* __restrict const operands = operands_.data();
-    const uint8_t* __restrict const orbit_sizes = orbit_sizes_.data();
-    const EntryCode* const codes = codes_.data();
-    GroupTable::EntryFactors* __restrict const factors = factors_.reset_size(padded_count);
-    Value* __restrict const values = integers_.reset_size(4 * padded_count + kChunkSize);
-    Value* __restrict const new_values = values + padded_count;
-    Value* __restrict const addends = new_values + padded_count;
-    Value* __restrict const hub_addends = addends + padded_count;
-    float* __restrict const half_tangents = floats_.reset_size(2 * padded_count);
-    float* __restrict const own_amplitudes = half_tangents + padded_count;
-    uint32_t* __restrict const sums = sums_.reset_size(padded_count + kChunkSize);
-    uint32_t* const replies = sums + kChunkSize;
-    const GroupTable::EntryFactors* const factors_by_code = group.get_entry_factors();
-    const float max_midpoint_amplitude = group.get_max_midpoint_amplitude();
-#pragma GCC unroll 4
-    for (size_t entry = 0; entry < padded_count; ++entry) factors[entry] = factors_by_code[codes[entry]];
-    std::fill_n(values + count, kChunkSize, 0);
-    std::fill_n(new_values + count, padded_count - count, 0);
-#pragma GCC unroll 4
-    for (size_t entry = 0; entry < count; ++entry) values[entry] = *addresses[entry].value;
-
-    uint32_t applied_count = 0;
-    uint64_t applied_norm = 0;
-    int64_t addend_sum = 0;
-    Value hub_bits = 0;
-#pragma GCC ivdep
-    for (size_t entry = 0; entry < padded_count; ++entry) {
-      const float value = operands[entry];
-      const uint32_t orbit_size = orbit_sizes[entry];
-      const auto [tangent, partner_tangent, min_magnitude, min_partner_magnitude] = factors[entry];
-      const auto magnitude = static_cast<uint32_t>(static_cast<Value>(std::abs(value)));
-      const Value applied_mask = magnitude >= min_magnitude ? -1 : 0;
-      // A partner that is a source applies its own branch.
-      const Value reply_mask =
-          static_cast<uint32_t>(std::abs(values[entry])) < min_partner_magnitude ? applied_mask : 0;
-      const Value reply = round_product(tangent * static_cast<float>(values[entry])) & reply_mask;
-      const float amplitude = tangent * value;
-      const Value tallied_amplitude = round_product(amplitude) & (magnitude < kMinLargeMagnitude ? applied_mask : 0);
-      const Value addend =
-          round_product(partner_tangent * value * static_cast<float>(static_cast<Value>(orbit_size))) & applied_mask;
-      const bool enters_midpoint = std::abs(amplitude) <= max_midpoint_amplitude;
-      addends[entry] = enters_midpoint ? addend : 0;
-      own_amplitudes[entry] = enters_midpoint ? amplitude : 0;
-      half_tangents[entry] = std::bit_cast<float>(std::bit_cast<Value>(0.5F * tangent) & applied_mask);
-      hub_bits |= hub_addends[entry] = addend - addends[entry];
-      replies[entry] = reply;
-      addend_sum += addend;
-      applied_count -= applied_mask;
-      applied_norm +=
-          uint64_t{static_cast<uint32_t>(tallied_amplitude) * tallied_amplitude + reply * reply} * orbit_size;
+    const size_t chunk_count = (count + kLaneCount - 1) / kLaneCount;
+    const std::span<Chunk> chunks(chunks_.reset_size(chunk_count), chunk_count);
+    uint32_t* const sums = sums_.reset_size(chunk_count * kLaneCount + 1);
+    sums[0] = 0;
+    if (count == 0) return sums;
+    // The padding has the operand 0, so it adds 0 to the last partner.
+    std::fill_n(&slots_[count], kLaneCount, Slot{slots_[count - 1]});
+    std::fill_n(&codes_[count], kLaneCount, 0);
+    std::fill_n(&operands_[count], kLaneCount, 0.0F);
+    std::fill_n(&orbit_sizes_[count], kLaneCount, 0);
+    const Slot* slot = slots_.data();
+    for (Chunk& chunk : chunks) {
+      for (Value*& address : chunk.addresses) prefetch_line(address = &store.get_value(*slot++));
     }
-#pragma GCC unroll 4
-    for (size_t entry = 0; entry < count; ++entry) *addresses[entry].value += addends[entry];
-#pragma GCC unroll 4
-    for (size_t entry = 0; entry < count; ++entry) new_values[entry] = *addresses[entry].value;
-    for (size_t entry = 0; hub_bits != 0 && entry < count; ++entry) *addresses[entry].value += hub_addends[entry];
-      // Half of what the other sources have added to a partner gives the paths of two gates from them to this source.
-#pragma GCC ivdep
-    for (size_t entry = 0; entry < padded_count; ++entry) {
-      const auto change = static_cast<float>(new_values[entry] - values[entry]);
-      replies[entry] += round_product(half_tangents[entry] * (change - own_amplitudes[entry]));
+    for (Chunk& chunk : chunks) {
+      for (size_t lane = 0; lane < kLaneCount; ++lane) chunk.values[lane] = *chunk.addresses[lane];
     }
-    uint32_t sum = sums[kChunkSize - 1] = 0;
-#pragma GCC unroll 8
-    for (size_t entry = 0; entry < padded_count; ++entry) replies[entry] = sum += replies[entry];
-    totals.entry_count += applied_count;
-    totals.applied_norm += applied_norm;
-    totals.addend_sum += addend_sum;
-    return &sums[kChunkSize - 1];
+    bool has_hub_addends = false;
+    for (size_t first = 0; first < chunk_count; first += kMaxSummedChunkCount)
+      has_hub_addends |= add_branches(group, first, std::min(first + kMaxSummedChunkCount, chunk_count), totals);
+
+    // Half of what the other sources have added to a partner gives the paths of two gates from them to this source.
+    uint32_t* output = sums + 1;
+    Words sum{};
+    for (const Chunk& chunk : chunks) {
+      const auto& addresses = chunk.addresses;
+      const Integers new_values{*addresses[0], *addresses[1], *addresses[2], *addresses[3],
+                                *addresses[4], *addresses[5], *addresses[6], *addresses[7]};
+      const Floats changes = __builtin_convertvector(new_values - chunk.get_values(), Floats);
+      auto replies =
+          reinterpret_cast<Words>(chunk.replies) +
+          reinterpret_cast<Words>(round_products(chunk.half_tangents * (changes - chunk.own_amplitudes)).lanes);
+      replies += __builtin_shufflevector(replies, Words{}, 8, 0, 1, 2, 8, 4, 5, 6);
+      replies += __builtin_shufflevector(replies, Words{}, 8, 8, 0, 1, 8, 8, 4, 5);
+      replies += __builtin_shufflevector(replies, Words{}, 8, 8, 8, 8, 3, 3, 3, 3);
+      const Words prefix_sums = sum + replies;
+      sum += __builtin_shufflevector(replies, replies, 7, 7, 7, 7, 7, 7, 7, 7);
+      std::memcpy(output, &prefix_sums, sizeof(prefix_sums));
+      output += kLaneCount;
+    }
+    for (const Chunk& chunk : chunks.first(has_hub_addends ? chunk_count : 0)) {
+      for (size_t lane = 0; lane < kLaneCount; ++lane) *chunk.addresses[lane] += chunk.hub_addends[lane];
+    }
+    return sums;
   }
 
  private:
-  struct ValueAddress {
-    Value* value;
+  static constexpr size_t kLaneCount = 8;
+  // The 16-bit halves of this many addends, times an orbit size, have a sum below 2^31.
+  static constexpr size_t kMaxSummedChunkCount = 512;
+  using Integers = int32_t __attribute__((vector_size(4 * kLaneCount), aligned(4), may_alias));
+  using Words = uint32_t __attribute__((vector_size(4 * kLaneCount), aligned(4), may_alias));
+  using Floats = float __attribute__((vector_size(4 * kLaneCount), aligned(4), may_alias));
+  struct Rounded {
+    Integers lanes;
+  };
+
+  // The intermediate results of kLaneCount entries.
+  struct Chunk {
+    std::array<Value*, kLaneCount> addresses;
+    std::array<Value, kLaneCount> values;  // Of the partners, before the batch.
+    Integers replies;
+    Integers hub_addends;
+    Floats half_tangents;  // 0 unless the branch is applied.
+    Floats own_amplitudes;
+
+    [[nodiscard]] const Integers& get_values() const { return *reinterpret_cast<const Integers*>(values.data()); }
   };
 
   // A half is rounded away from 0.
-  static Value round_product(float product) { return static_cast<Value>(product + std::copysign(0.5F, product)); }
+  static Rounded round_products(const Floats& products) {
+    const auto halves = reinterpret_cast<Floats>((reinterpret_cast<Integers>(products) & INT32_MIN) | 0x3f000000);
+    return {__builtin_convertvector(products + halves, Integers)};
+  }
 
-  size_t capacity_ = 0;
+  // Adds the branches of these chunks, apart from those that start a hub's paths. Returns whether there are such.
+  bool add_branches(const GroupTable& group, size_t first_chunk, size_t end_chunk, StageTotals& totals) {
+    using Row = int32_t __attribute__((vector_size(sizeof(GroupTable::EntryFactors)), aligned(4), may_alias));
+    const Row* const factors = reinterpret_cast<const Row*>(group.get_entry_factors());
+    const float max_midpoint_amplitude = group.get_max_midpoint_amplitude();
+    const EntryCode* codes = &codes_[first_chunk * kLaneCount];
+    const auto* operands = reinterpret_cast<const Floats*>(&operands_[first_chunk * kLaneCount]);
+    const auto* orbit_sizes = reinterpret_cast<const Integers*>(&orbit_sizes_[first_chunk * kLaneCount]);
+    Integers applied_counts{};
+    Integers low_norms{};
+    Integers high_norms{};
+    Integers low_addends{};
+    Integers high_addends{};
+    Integers hub_bits{};
+    for (Chunk& chunk : std::span(&chunks_[first_chunk], end_chunk - first_chunk)) {
+      // Transposes the EntryFactors of the chunk.
+      const Integers first = __builtin_shufflevector(factors[codes[0]], factors[codes[4]], 0, 1, 2, 3, 4, 5, 6, 7);
+      const Integers second = __builtin_shufflevector(factors[codes[1]], factors[codes[5]], 0, 1, 2, 3, 4, 5, 6, 7);
+      const Integers third = __builtin_shufflevector(factors[codes[2]], factors[codes[6]], 0, 1, 2, 3, 4, 5, 6, 7);
+      const Integers fourth = __builtin_shufflevector(factors[codes[3]], factors[codes[7]], 0, 1, 2, 3, 4, 5, 6, 7);
+      codes += kLaneCount;
+      const Integers low_tangents = __builtin_shufflevector(first, second, 0, 8, 1, 9, 4, 12, 5, 13);
+      const Integers high_tangents = __builtin_shufflevector(third, fourth, 0, 8, 1, 9, 4, 12, 5, 13);
+      const Integers low_limits = __builtin_shufflevector(first, second, 2, 10, 3, 11, 6, 14, 7, 15);
+      const Integers high_limits = __builtin_shufflevector(third, fourth, 2, 10, 3, 11, 6, 14, 7, 15);
+      const auto tangent =
+          reinterpret_cast<Floats>(__builtin_shufflevector(low_tangents, high_tangents, 0, 1, 8, 9, 4, 5, 12, 13));
+      const auto partner_tangent =
+          reinterpret_cast<Floats>(__builtin_shufflevector(low_tangents, high_tangents, 2, 3, 10, 11, 6, 7, 14, 15));
+      const auto min_magnitude =
+          reinterpret_cast<Words>(__builtin_shufflevector(low_limits, high_limits, 0, 1, 8, 9, 4, 5, 12, 13));
+      const auto min_partner_magnitude =
+          reinterpret_cast<Words>(__builtin_shufflevector(low_limits, high_limits, 2, 3, 10, 11, 6, 7, 14, 15));
+
+      const Floats value = *operands++;
+      const Integers orbit_size = *orbit_sizes++;
+      const Integers partner_value = chunk.get_values();
+      const Integers magnitude =
+          __builtin_convertvector(reinterpret_cast<Floats>(reinterpret_cast<Integers>(value) & INT32_MAX), Integers);
+      const Integers is_applied = reinterpret_cast<Words>(magnitude) >= min_magnitude;
+      // A partner that is a source applies its own branch.
+      const Integers has_reply =
+          is_applied &
+          (reinterpret_cast<Words>(partner_value < 0 ? -partner_value : partner_value) < min_partner_magnitude);
+      const Integers reply = round_products(tangent * __builtin_convertvector(partner_value, Floats)).lanes & has_reply;
+      const Floats amplitude = tangent * value;
+      const Integers tallied_amplitude =
+          round_products(amplitude).lanes & is_applied & (magnitude < static_cast<int32_t>(kMinLargeMagnitude));
+      const Integers addend =
+          round_products(partner_tangent * value * __builtin_convertvector(orbit_size, Floats)).lanes & is_applied;
+      const Integers enters_midpoint =
+          reinterpret_cast<Floats>(reinterpret_cast<Integers>(amplitude) & INT32_MAX) <= max_midpoint_amplitude;
+      chunk.replies = reply;
+      hub_bits |= chunk.hub_addends = addend & ~enters_midpoint;
+      chunk.half_tangents = reinterpret_cast<Floats>(reinterpret_cast<Integers>(0.5F * tangent) & is_applied);
+      chunk.own_amplitudes = reinterpret_cast<Floats>(reinterpret_cast<Integers>(amplitude) & enters_midpoint);
+      const Integers norm = tallied_amplitude * tallied_amplitude + reply * reply;
+      applied_counts -= is_applied;
+      low_norms += (norm & 0xffff) * orbit_size;
+      high_norms += (norm >> 16) * orbit_size;
+      low_addends += addend & 0xffff;
+      high_addends += addend >> 16;
+      // These stores wait for their cache lines while the next chunk is computed.
+      const Integers midpoint_addend = addend & enters_midpoint;
+      for (size_t lane = 0; lane < kLaneCount; ++lane) *chunk.addresses[lane] += midpoint_addend[lane];
+    }
+    bool has_hub_addends = false;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      totals.entry_count += applied_counts[lane];
+      totals.applied_norm += int64_t{high_norms[lane]} * 0x10000 + low_norms[lane];
+      totals.addend_sum += int64_t{high_addends[lane]} * 0x10000 + low_addends[lane];
+      has_hub_addends |= hub_bits[lane] != 0;
+    }
+    return has_hub_addends;
+  }
+
   Buffer<Slot> slots_;
   Buffer<EntryCode> codes_;
   Buffer<float> operands_;
-  Buffer<uint8_t> orbit_sizes_;  // Of the sources.
-  Buffer<GroupTable::EntryFactors> factors_;
-  Buffer<ValueAddress> addresses_;
-  Buffer<Value> integers_;
-  Buffer<float> floats_;
+  Buffer<Value> orbit_sizes_;  // Of the sources.
+  Buffer<Chunk> chunks_;
   Buffer<uint32_t> sums_;
 };
 

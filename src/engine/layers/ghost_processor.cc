@@ -15,8 +15,8 @@ namespace {
 constexpr size_t kGhostBatchSize = 32;
 constexpr size_t kEntryPrefetchDistance = 192;
 constexpr size_t kKeyPrefetchBytes = 1024;
-// The partners of this many entries stay in the L1 cache between their reading and their writing.
-constexpr size_t kMinBatchEntryCount = 256;
+// The partners of this many entries stay in the processor's caches between their reading and their writing.
+constexpr size_t kMinBatchEntryCount = 512;
 // Weaker branches are listed in advance, so that a growing source is not built again in each period.
 constexpr double kListingMargin = 1.25;
 // Replaces the value of a ghost that leaves its list.
@@ -50,8 +50,9 @@ GhostProcessor::GhostProcessor(const LayerContext& context, uint32_t thread_inde
       new_values_(context.budget),
       entries_(context.budget),
       path_addends_(context.budget),
-      local_batch_(context.budget),
-      remote_batch_(context.budget),
+      entry_offsets_(context.budget),
+      local_indices_(context.budget),
+      remote_indices_(context.budget),
       multiplier_(context.budget),
       resolver_(context, thread_index, entries_) {
   const OrbitSizes& sizes = context.store->get_orbit_sizes();
@@ -140,7 +141,7 @@ void GhostProcessor::sort_sources() {
 
 // Local and remote ghosts alternate at random, so each kind has a loop of its own.
 void GhostProcessor::update_values(const Task& task) {
-  constexpr size_t kBatchSize = 256;
+  constexpr size_t kBatchSize = 128;
   const SlotStore& store = *context_.store;
   const GroupTable& group = context_.groups[task.stage.group_index];
   const Ghost* const ghosts = task.list.ghosts.data();
@@ -149,21 +150,24 @@ void GhostProcessor::update_values(const Task& task) {
   Value* const values = new_values_.reset_size(ghost_count);
   Slot* removed_slot = removed_slots_.reset_size(ghost_count);
   uint64_t balance = 0;
-  for (size_t first = 0; first < ghost_count; first += kBatchSize) {
-    std::array<uint32_t, kBatchSize> local_indices;
-    std::array<uint32_t, kBatchSize> remote_indices;
-    size_t local_count = 0;
+  uint32_t* const local_indices = local_indices_.reset_size(ghost_count);
+  uint32_t* const remote_indices = remote_indices_.reset_size(ghost_count);
+  size_t local_count = 0;
+  size_t updated_count = 0;
+  // The local values of a batch arrive while the next one is prepared.
+  for (size_t first = 0; first < ghost_count || updated_count < local_count; first += kBatchSize) {
+    const size_t prefetched_count = local_count;
     size_t remote_count = 0;
     for (size_t index = first; index < std::min(first + kBatchSize, ghost_count); ++index) {
-      prefetch_line(ghosts + std::min(index + kBatchSize, ghost_count));
+      prefetch_line(ghosts + index, kBatchSize * sizeof(Ghost));
       local_indices[local_count] = remote_indices[remote_count] = index;
       const size_t is_local = ghosts[index].peer == rank ? 1 : 0;
       local_count += is_local;
       remote_count += 1 - is_local;
     }
-    for (const uint32_t index : std::span(local_indices.data(), local_count))
+    for (const uint32_t index : std::span(local_indices + prefetched_count, local_indices + local_count))
       prefetch_line(&store.get_value(ghosts[index].slot_or_reply));
-    for (const uint32_t index : std::span(remote_indices.data(), remote_count)) {
+    for (const uint32_t index : std::span(remote_indices, remote_count)) {
       const Ghost& ghost = ghosts[index];
       const uint64_t code = operand_readers_[ghost.peer].read_varint();
       const auto value =
@@ -172,14 +176,17 @@ void GhostProcessor::update_values(const Task& task) {
       balance += weigh_message_value(value & kept_mask, ghost.component_hash);
       values[index] = (value & kept_mask) | (kRemovedValue & ~kept_mask);
     }
-    for (const uint32_t index : std::span(local_indices.data(), local_count)) {
+    const std::span updated_indices(local_indices + updated_count, local_indices + prefetched_count);
+    for (const uint32_t index : updated_indices) values[index] = store.get_value(ghosts[index].slot_or_reply);
+    for (const uint32_t index : updated_indices) {
       const Ghost& ghost = ghosts[index];
-      const Value value = store.get_value(ghost.slot_or_reply);
+      const Value value = values[index];
       const Value kept_mask = group.stays_listed(value, ghost.value) ? -1 : 0;
       values[index] = (group.round_value(value) & kept_mask) | (kRemovedValue & ~kept_mask);
       *removed_slot = ghost.slot_or_reply;
       removed_slot += 1 + kept_mask;
     }
+    updated_count = prefetched_count;
   }
   removed_slots_.set_end(removed_slot);
   totals_.message_balance -= balance;
@@ -369,51 +376,59 @@ void GhostProcessor::apply_entries(const GroupTable& group) {
   const OrbitSizes& orbit_sizes = store.get_orbit_sizes();
   const uint32_t rank = rank_;
   const int64_t min_magnitude = group.get_branches()[group.get_branch_count() - 1].min_magnitude;
-  Ghost* const ghosts = ghosts_.data();
-  const size_t ghost_count = ghosts_.size();
   const Slot* slots = entries_.slots.data();
   const EntryCode* codes = entries_.codes.data();
-  BatchGhost* const local_batch = local_batch_.reset_size(ghost_count);
-  BatchGhost* const remote_batch = remote_batch_.reset_size(ghost_count);
+  uint32_t* const offsets = entry_offsets_.reset_size(ghosts_.size() + 1);
+  uint32_t* const local_indices = local_indices_.reset_size(ghosts_.size());
+  uint32_t* const remote_indices = remote_indices_.reset_size(ghosts_.size());
   int64_t addend_sum = 0;
   uint64_t balance = 0;
-  for (size_t index = 0; index < ghost_count;) {
-    BatchGhost* local_end = local_batch;
-    BatchGhost* remote_end = remote_batch;
-    uint32_t entry_count = 0;
+  for (std::span<Ghost> ghosts(ghosts_.begin(), ghosts_.end()); !ghosts.empty();) {
+    size_t ghost_count = 0;
+    size_t local_count = 0;
+    size_t remote_count = 0;
+    size_t entry_count = offsets[0] = 0;
+    EntryMultiplier::Input input = multiplier_.reserve_entries(0, 2 * kMinBatchEntryCount);
     do {
-      const Ghost ghost = ghosts[index];
-      if (entry_count + ghost.entry_count >= multiplier_.get_capacity()) [[unlikely]]
-        multiplier_.reserve_entries(entry_count, entry_count + ghost.entry_count + 1);
-      multiplier_.store_entries(entry_count, slots, codes, ghost.entry_count, ghost.value,
-                                orbit_sizes.get_size(ghost.orbit_code));
-      slots += ghost.entry_count;
-      codes += ghost.entry_count;
+      const Ghost& ghost = ghosts[ghost_count];
+      const size_t count = ghost.entry_count;
+      const Value value = ghost.value;
+      const size_t is_local = ghost.peer == rank ? 1 : 0;
+      if (entry_count + count > input.capacity) [[unlikely]]
+        input = multiplier_.reserve_entries(entry_count, 2 * (entry_count + count));
+      input.store_entries(entry_count, slots, codes, count, value, orbit_sizes.get_size(ghost.orbit_code));
+      slots += count;
+      codes += count;
       // A ghost that stays listed while its value passes through 0 has no branch.
-      const uint32_t is_source = std::abs(ghost.value) >= min_magnitude ? 1 : 0;
-      const uint32_t is_local = ghost.peer == rank ? 1 : 0;
-      const uint32_t first_entry = std::exchange(entry_count, entry_count + is_source * ghost.entry_count);
-      *local_end = *remote_end = {static_cast<uint32_t>(index++), first_entry, entry_count};
-      local_end += is_local & is_source;
-      remote_end += 1 - is_local;
-    } while (index < ghost_count &&
-             (entry_count < kMinBatchEntryCount || ghosts[index].component_hash == ghosts[index - 1].component_hash));
+      const size_t is_source = std::abs(value) >= min_magnitude ? 1 : 0;
+      entry_count += is_source * count;
+      local_indices[local_count] = remote_indices[remote_count] = ghost_count;
+      local_count += is_local & is_source;
+      remote_count += 1 - is_local;
+      offsets[++ghost_count] = entry_count;
+    } while (ghost_count < ghosts.size() &&
+             (entry_count < kMinBatchEntryCount ||
+              ghosts[ghost_count].component_hash == ghosts[ghost_count - 1].component_hash));
 
-    for (const BatchGhost& source : std::span(local_batch, local_end))
-      prefetch_line(&store.get_value(ghosts[source.ghost_index].slot_or_reply));
+    for (const uint32_t index : std::span(local_indices, local_count))
+      prefetch_for_writing(&store.get_value(ghosts[index].slot_or_reply));
     const uint32_t* const sums = multiplier_.multiply_entries(store, group, entry_count, totals_);
-    for (const BatchGhost& source : std::span(local_batch, local_end)) {
-      const auto reply = static_cast<Value>(sums[source.first_entry] - sums[source.end_entry]);
-      store.get_value(ghosts[source.ghost_index].slot_or_reply) += reply;
+    const auto get_reply = [&](size_t index) {
+      return static_cast<Value>(sums[offsets[index]] - sums[offsets[index + 1]]);
+    };
+    for (const uint32_t index : std::span(local_indices, local_count)) {
+      const Value reply = get_reply(index);
+      store.get_value(ghosts[index].slot_or_reply) += reply;
       addend_sum += reply;
     }
-    for (const BatchGhost& source : std::span(remote_batch, remote_end)) {
-      const auto reply = static_cast<Value>(sums[source.first_entry] - sums[source.end_entry]);
-      Ghost& ghost = ghosts[source.ghost_index];
+    for (const uint32_t index : std::span(remote_indices, remote_count)) {
+      const Value reply = get_reply(index);
+      Ghost& ghost = ghosts[index];
       replies_[ghost.peer].write_varint(matrix::fold_sign(reply - static_cast<Value>(ghost.slot_or_reply)));
       ghost.slot_or_reply = reply;
       balance += weigh_message_value(reply, ghost.component_hash);
     }
+    ghosts = ghosts.subspan(ghost_count);
   }
   totals_.addend_sum += addend_sum;
   totals_.message_balance += balance;

@@ -30,13 +30,6 @@ class GhostProcessor {
   void run_task(const Task& task, StageTotals& totals);
 
  private:
-  // A ghost of the multiplier's batch, with the range of its entries there.
-  struct BatchGhost {
-    uint32_t ghost_index;
-    uint32_t first_entry;
-    uint32_t end_entry;
-  };
-
   void read_requests(const Task& task);
   void sort_sources();
   // Fills `new_values_`.
@@ -68,8 +61,9 @@ class GhostProcessor {
   Buffer<Value> new_values_;  // By old ghost.
   Entries entries_;           // The hubs' paths follow the entries. Their codes are only signs.
   Buffer<Value> path_addends_;
-  Buffer<BatchGhost> local_batch_;
-  Buffer<BatchGhost> remote_batch_;
+  Buffer<uint32_t> entry_offsets_;  // By ghost of the multiplier's batch, and for the end.
+  Buffer<uint32_t> local_indices_;  // These two select ghosts by their kind.
+  Buffer<uint32_t> remote_indices_;
   EntryMultiplier multiplier_;
   SlotResolver resolver_;
 };

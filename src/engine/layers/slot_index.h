@@ -65,20 +65,19 @@ class SlotIndex {
   // The hash by which the following methods locate a key of `byte_count` bytes. No result depends on it.
   [[nodiscard]] static uint64_t hash_bytes(const char* bytes, size_t byte_count) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-    uint64_t hash = kMultiplier;
-    const auto add_word = [&](uint64_t word) {
-      const __uint128_t product = static_cast<__uint128_t>(hash + word) * kMultiplier;
-      hash = static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
-    };
+    uint64_t hash = 0;
+    const auto add_word = [&](uint64_t word) { hash = __builtin_bswap64(hash ^ word) * kMultiplier; };
     if (byte_count < 8) [[unlikely]] {
       for (size_t index = 0; index < byte_count; ++index) add_word(static_cast<uint8_t>(bytes[index]));
     } else {
       visit_key_words(byte_count, [&](size_t offset) { add_word(load_key_word(bytes + offset)); });
     }
-    return hash;
+    return (hash ^ hash >> 32) * kMultiplier;
   }
 
   void prefetch_bucket(uint64_t hash) const { prefetch_line(&buckets_[locate_bucket(hash)]); }
+
+  void prefetch_insertion(uint64_t hash) const { prefetch_for_writing(&buckets_[locate_bucket(hash)]); }
 
   struct Probe {
     Slot slot;  // Arbitrary without `has_match`.
@@ -139,10 +138,8 @@ class SlotIndex {
   static Slot load_slot(Bucket& bucket, size_t position) {
     return std::atomic_ref(bucket.slots[position]).load(std::memory_order_relaxed);
   }
-  static uint64_t get_tag(uint64_t hash) { return std::max<uint64_t>(hash & 0xff, 1); }
-  [[nodiscard]] size_t locate_bucket(uint64_t hash) const {
-    return static_cast<size_t>(static_cast<__uint128_t>(hash) * buckets_.size() >> 64);
-  }
+  static uint64_t get_tag(uint64_t hash) { return std::max<uint64_t>(hash >> 24 & 0xff, 1); }
+  [[nodiscard]] size_t locate_bucket(uint64_t hash) const { return (hash >> 32) * buckets_.size() >> 32; }
   [[nodiscard]] size_t get_next_bucket(size_t index) const { return index + 1 == buckets_.size() ? 0 : index + 1; }
 
   KeyHasher hasher_;

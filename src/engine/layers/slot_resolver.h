@@ -63,6 +63,8 @@ class SlotResolver {
           products_.is_negative(request) != requests_[request].has_negative_phase ? 1 : 0;
     }
 
+    // The processor drops some prefetches of a long series, and the next loop would wait for each of those lines.
+    for (size_t request = 0; request < count; ++request) index.prefetch_insertion(hashes[request]);
     std::array<Slot, kBatchSize> slots;
     RequestList matched;
     RequestList overflowed;

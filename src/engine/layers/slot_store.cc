@@ -88,7 +88,7 @@ Slot SlotStore::append_term(uint32_t thread_index, std::span<const Mode> modes, 
 
 // An atomic operation waits for its cache miss, so all words are prefetched first.
 void SlotStore::clear_flags(std::span<const Slot> slots, uint32_t flag) const {
-  for (const Slot slot : slots) prefetch_line(&get_flag_word(slot, flag));
+  for (const Slot slot : slots) prefetch_for_writing(&get_flag_word(slot, flag));
   for (const Slot slot : slots)
     std::atomic_ref(get_flag_word(slot, flag)).fetch_and(~(uint64_t{1} << slot % 64), std::memory_order_relaxed);
 }

@@ -21,12 +21,14 @@ inline constexpr uint32_t kSlabSize = 1 << 20;
 inline constexpr uint32_t kSlabBlockCount = kSlabSize / kBlockSize;
 inline constexpr uint32_t kFlagWordCount = kBlockSize / 64;
 
-// Prefetches into the L2 cache, which can have about twice as many misses pending as the L1 cache. GCC removes a
-// function that only calls __builtin_prefetch.
-inline void prefetch_line(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
-// The prefetched line may lie outside of any allocation.
-inline void prefetch_line(const void* address, size_t offset) {
-  asm volatile("prefetcht1 (%0,%1)" : : "r"(address), "r"(offset));
+// Prefetches into the L2 cache, which can have about twice as many misses pending as the L1 cache. `offset` may lead
+// outside of any allocation. GCC removes a function that only calls __builtin_prefetch.
+inline void prefetch_line(const void* address, size_t offset = 0) {
+  asm volatile("prefetcht1 (%0)" : : "r"(reinterpret_cast<uintptr_t>(address) + offset));
+}
+// Prefetches into the L1 cache, and takes the line from the other cores' caches.
+inline void prefetch_for_writing(const void* address, size_t offset = 0) {
+  asm volatile("prefetchw (%0)" : : "r"(reinterpret_cast<uintptr_t>(address) + offset));
 }
 
 // Numbers the divisors of a group's order, from the largest down.
@@ -100,7 +102,9 @@ class SlotStore {
   Slot append_term(uint32_t thread_index, KeyView key, uint8_t orbit_code, Value value) {
     const Slot slot = append_slot(thread_index, key.length, orbit_code);
     const Block& block = get_block(slot);
-    copy_key(key.bytes, block.key_bytes, block.keys + size_t{slot % kBlockSize} * block.key_bytes);
+    char* const bytes = block.keys + size_t{slot % kBlockSize} * block.key_bytes;
+    prefetch_for_writing(bytes, 3 * kCacheLineBytes);
+    copy_key(key.bytes, block.key_bytes, bytes);
     if (value != 0) get_value(slot) = value;
     return slot;
   }

@@ -1,5 +1,7 @@
 #include "engine/layers/sweeper.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -9,17 +11,48 @@
 namespace paulimesh::layers {
 namespace {
 
+constexpr uint32_t kPrefetchBlockCount = 2;
+
+// Sums the 32-bit addends of a block exactly, but in 32-bit vector lanes.
+struct BlockSum {
+  void add_value(uint32_t addend) {
+    low_sum += addend;
+    high_sum += addend >> 16;
+  }
+  [[nodiscard]] uint64_t get_sum() const { return (uint64_t{high_sum} << 16) + (low_sum - (high_sum << 16)); }
+
+  uint32_t low_sum = 0;  // Modulo 2^32.
+  uint32_t high_sum = 0;
+};
+
 inline ValueTotals measure_block(const Value* values, uint64_t orbit_size) {
   uint32_t count = 0;
-  ValueTotals totals;
+  uint32_t magnitude_bits = 0;
+  uint32_t magnitude_sum = 0;
+  uint32_t value_sum = 0;
+  BlockSum norm;
   for (uint32_t index = 0; index < kBlockSize; ++index) {
     const auto magnitude = static_cast<uint32_t>(std::abs(values[index]));
-    count += magnitude != 0 ? 1 : 0;
-    totals.norm += uint64_t{magnitude} * magnitude;
-    totals.magnitude_sum += magnitude;
-    totals.value_sum += values[index];
+    count += std::min(magnitude, 1U);
+    magnitude_bits |= magnitude;
+    magnitude_sum += magnitude;
+    value_sum += values[index];
+    norm.add_value(magnitude * magnitude);
   }
-  return {count * orbit_size, count, totals.norm * orbit_size, totals.magnitude_sum * orbit_size, totals.value_sum};
+  ValueTotals totals{count * orbit_size, count, norm.get_sum(), magnitude_sum,
+                     static_cast<uint64_t>(static_cast<Value>(value_sum))};
+  if (magnitude_bits >= kMinLargeMagnitude) {
+    totals.norm = totals.magnitude_sum = totals.value_sum = 0;
+    for (uint32_t index = 0; index < kBlockSize; ++index) {
+      const auto magnitude = static_cast<uint32_t>(std::abs(values[index]));
+      totals.norm += uint64_t{magnitude} * magnitude;
+      totals.magnitude_sum += magnitude;
+      totals.value_sum += values[index];
+    }
+  }
+  totals.norm *= orbit_size;
+  totals.magnitude_sum *= orbit_size;
+  return totals;
 }
 
 }  // namespace
@@ -35,10 +68,7 @@ ValueTotals measure_values(const LayerContext& context) {
 }
 
 Sweeper::ThreadState::ThreadState(const LayerContext& context, size_t state_count)
-    : modes(context.get_mode_count()),
-      sums(state_count),
-      evaluated_slots(context.budget),
-      expectations(context.budget) {}
+    : modes(context.budget), sums(state_count), evaluated_slots(context.budget), expectations(context.budget) {}
 
 Sweeper::Sweeper(const LayerContext& context, const Evaluator& evaluator)
     : context_(context), evaluator_(evaluator), checks_(evaluator.get_checks_by_mode()) {
@@ -67,59 +97,94 @@ void Sweeper::sweep_block(Slot first_slot, uint32_t rounding_offset, ThreadState
   const uint16_t* const decays = &store.get_decay(first_slot);
   const uint64_t orbit_size = store.get_orbit_sizes().get_size(store.get_block(first_slot).orbit_code);
   const auto cutoff = static_cast<uint32_t>(context_.plan.cutoff);
+  // The hardware prefetcher stops at the end of each page.
+  const Slot later_slot = first_slot + kPrefetchBlockCount * kBlockSize;
+  if (later_slot / kSlabSize == first_slot / kSlabSize) {
+    for (uint32_t index = 0; index < kBlockSize; index += kCacheLineBytes / sizeof(Value))
+      prefetch_for_writing(&store.get_value(later_slot + index));
+    for (uint32_t index = 0; index < kBlockSize; index += kCacheLineBytes / sizeof(uint16_t))
+      prefetch_line(&store.get_decay(later_slot + index));
+  }
   thread.totals.before += measure_block(values, orbit_size);
 
-  alignas(64) std::array<uint32_t, kBlockSize> magnitudes;
-  alignas(64) std::array<uint8_t, kBlockSize> needs_key;
+  alignas(64) std::array<int8_t, kBlockSize> needs_key;
+  int8_t needs_any_key = 0;
   for (uint32_t index = 0; index < kBlockSize; ++index) {
     const auto magnitude = static_cast<uint32_t>(std::abs(values[index]));
-    magnitudes[index] = magnitude > cutoff ? (magnitude * decays[index] + rounding_offset) >> 16 : magnitude;
-    needs_key[index] = magnitude > (decays[index] == 0 ? cutoff : kMinLargeMagnitude - 1) ? 1 : 0;
+    needs_any_key |= needs_key[index] = magnitude > (decays[index] == 0 ? cutoff : kMinLargeMagnitude - 1) ? -1 : 0;
   }
-  for (uint32_t first = 0; first < kBlockSize; first += 8) {
-    uint64_t marks = 0;
-    std::memcpy(&marks, &needs_key[first], 8);
-    if (marks != 0) prefetch_line(store.get_key(first_slot + std::min(first + 32, kBlockSize - 1)).bytes);
-    if (marks != 0) prefetch_line(store.get_key(first_slot + std::min(first + 36, kBlockSize - 1)).bytes);
-    for (; marks != 0; marks &= marks - 1) {
-      const uint32_t index = first + std::countr_zero(marks) / 8;
-      const auto magnitude = static_cast<uint32_t>(std::abs(values[index]));
-      const double factor = analyze_term(first_slot + index, thread);
-      magnitudes[index] = magnitude < kMinLargeMagnitude ? (magnitude * decays[index] + rounding_offset) >> 16
-                                                         : matrix::round_to_integer(magnitude * factor);
-      if (magnitude >= kMinLargeMagnitude)
-        thread.totals.large_decayed_norm +=
-            orbit_size * (magnitude - magnitudes[index]) * (magnitude + magnitudes[index]);
+  thread.large_terms.clear();
+  if (needs_any_key != 0) {
+    std::array<Slot, kBlockSize> slots;
+    size_t count = 0;
+    for (uint32_t first = 0; first < kBlockSize; first += 64) {
+      uint64_t marks = 0;
+      for (uint32_t part = 0; part < 64; part += 16) {
+        const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(&needs_key[first + part]));
+        marks |= static_cast<uint64_t>(_mm_movemask_epi8(bytes)) << part;
+      }
+      for (; marks != 0; marks &= marks - 1) slots[count++] = first_slot + first + std::countr_zero(marks);
     }
+    for (const Slot slot : std::span(slots.data(), count)) prefetch_line(store.get_key(slot).bytes);
+    for (size_t first = 0; first < count; first += DecayTable::kMaxBatchSize)
+      analyze_terms({&slots[first], std::min(DecayTable::kMaxBatchSize, count - first)}, thread);
   }
-  uint64_t decayed_norm = 0;
+
+  BlockSum decayed_norm;
   uint32_t removed_norm = 0;
   for (uint32_t index = 0; index < kBlockSize; ++index) {
     const auto old_magnitude = static_cast<uint32_t>(std::abs(values[index]));
-    const uint32_t kept_magnitude = magnitudes[index] > cutoff ? magnitudes[index] : 0;
-    decayed_norm += uint64_t{old_magnitude - magnitudes[index]} * (old_magnitude + magnitudes[index]);
-    removed_norm += (magnitudes[index] - kept_magnitude) * (magnitudes[index] - kept_magnitude);
+    const uint32_t decay = decays[index] | (old_magnitude > cutoff ? 0 : 1 << 16);
+    const uint32_t magnitude = (old_magnitude * std::min(decay, 1U << 16) + rounding_offset) >> 16;
+    const uint32_t kept_magnitude = magnitude > cutoff ? magnitude : 0;
+    decayed_norm.add_value((old_magnitude - magnitude) * (old_magnitude + magnitude));
+    removed_norm += (magnitude - kept_magnitude) * (magnitude - kept_magnitude);
     values[index] = values[index] < 0 ? -static_cast<Value>(kept_magnitude) : static_cast<Value>(kept_magnitude);
   }
-  thread.totals.decayed_norm += decayed_norm * orbit_size;
+  for (const auto [slot, value, factor] : thread.large_terms) {
+    const uint64_t old_magnitude = std::abs(value);
+    const auto magnitude = static_cast<uint32_t>(matrix::round_to_integer(static_cast<double>(old_magnitude) * factor));
+    const uint64_t norm = orbit_size * (old_magnitude - magnitude) * (old_magnitude + magnitude);
+    thread.totals.large_decayed_norm += norm;
+    thread.totals.decayed_norm += norm;
+    const auto kept_magnitude = static_cast<Value>(magnitude > cutoff ? magnitude : 0);
+    removed_norm += (magnitude - kept_magnitude) * (magnitude - kept_magnitude);
+    values[slot - first_slot] = value < 0 ? -kept_magnitude : kept_magnitude;
+  }
+  thread.totals.decayed_norm += decayed_norm.get_sum() * orbit_size;
   thread.totals.removed_norm += removed_norm * orbit_size;
   thread.totals.after += measure_block(values, orbit_size);
 }
 
-double Sweeper::analyze_term(Slot slot, ThreadState& thread) const {
+void Sweeper::analyze_terms(std::span<const Slot> slots, ThreadState& thread) const {
   const SlotStore& store = *context_.store;
-  const std::span<const Mode> modes = store.get_packer().unpack_modes(store.get_key(slot), thread.modes.data());
-  const double factor = compute_decay_factor(context_.period_decay.compute_attenuation(modes));
-  uint16_t& decay = store.get_decay(slot);
-  if (decay != 0) return factor;
-  decay = std::clamp<int64_t>(matrix::round_to_integer(factor * 0x1p16), 1, UINT16_MAX);
-  const auto passes_check = [&](const std::vector<uint64_t>& parities_by_mode) {
-    uint64_t parities = 0;
-    for (const Mode mode : modes) parities ^= parities_by_mode[mode];
-    return parities == 0;
-  };
-  if (std::ranges::any_of(checks_, passes_check)) evaluate_term(slot, modes, thread);
-  return factor;
+  const size_t count = slots.size();
+  const size_t length = store.get_block(slots[0]).length;
+  Mode* const modes = thread.modes.reset_size(count * length);
+  for (size_t index = 0; index < count; ++index)
+    store.get_packer().unpack_modes(store.get_key(slots[index]), modes + index * length);
+  std::array<int64_t, DecayTable::kMaxBatchSize> attenuations;
+  context_.period_decay.compute_attenuations(modes, length, {attenuations.data(), count});
+  uint64_t passed_terms = 0;
+  for (const std::vector<uint64_t>& parities_by_mode : checks_) {
+    for (size_t index = 0; index < count; ++index) {
+      uint64_t parities = 0;
+#pragma GCC unroll 2
+      for (const Mode mode : std::span(modes + index * length, length)) parities ^= parities_by_mode[mode];
+      passed_terms |= uint64_t{parities == 0} << index;
+    }
+  }
+  std::array<double, DecayTable::kMaxBatchSize> factors;
+  for (size_t index = 0; index < count; ++index) factors[index] = compute_decay_factor(attenuations[index]);
+  for (size_t index = 0; index < count; ++index) {
+    const Slot slot = slots[index];
+    if (Value& value = store.get_value(slot); static_cast<uint32_t>(std::abs(value)) >= kMinLargeMagnitude)
+      thread.large_terms.push_back({slot, std::exchange(value, 0), factors[index]});
+    uint16_t& decay = store.get_decay(slot);
+    if (decay != 0) continue;
+    decay = std::clamp<int64_t>(matrix::round_to_integer(factors[index] * 0x1p16), 1, UINT16_MAX);
+    if ((passed_terms >> index & 1) != 0) evaluate_term(slot, {modes + index * length, length}, thread);
+  }
 }
 
 __attribute__((noinline)) void Sweeper::evaluate_term(Slot slot, std::span<const Mode> modes,

@@ -44,10 +44,16 @@ class Sweeper {
   [[nodiscard]] std::vector<WideFixedPoint> sum_values() const;
 
  private:
+  struct LargeTerm {
+    Slot slot;
+    Value value;
+    double factor;  // The product of the period's cosines.
+  };
   struct alignas(kCacheLineBytes) ThreadState {
     ThreadState(const LayerContext& context, size_t state_count);
 
-    ModeList modes;
+    Buffer<Mode> modes;                  // Of a batch of terms.
+    std::vector<LargeTerm> large_terms;  // Of a block.
     PauliString product;
     std::vector<double> sums;
     // The terms with a value in some state, and [term][state] that of their whole orbits.
@@ -57,8 +63,8 @@ class Sweeper {
   };
 
   void sweep_block(Slot first_slot, uint32_t rounding_offset, ThreadState& thread) const;
-  // Returns the product of the period's cosines.
-  double analyze_term(Slot slot, ThreadState& thread) const;
+  // Stores the decays of a batch of terms from one block. Moves the values of large ones to ThreadState::large_terms.
+  void analyze_terms(std::span<const Slot> slots, ThreadState& thread) const;
   void evaluate_term(Slot slot, std::span<const Mode> modes, ThreadState& thread) const;
 
   const LayerContext& context_;
