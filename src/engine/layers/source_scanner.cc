@@ -39,10 +39,14 @@ size_t SourceScanner::count_bytes() const {
 
 void SourceScanner::scan_blocks(const Stage& stage, GroupTools& tools, size_t first_block, size_t end_block) {
   constexpr size_t kBatchSize = 64;
+  constexpr size_t kPrefetchBlockCount = 2;
   matrix::run_vectorized(context_.instruction_set, [&] {
     for (size_t block = first_block; block < end_block;) {
       candidates_.clear();
-      while (block < end_block && candidates_.size() < kBatchSize) scan_block(stage, block++ * kBlockSize);
+      for (; block < end_block && candidates_.size() < kBatchSize; ++block) {
+        if (block + kPrefetchBlockCount < end_block) prefetch_block(stage, (block + kPrefetchBlockCount) * kBlockSize);
+        scan_block(stage, block * kBlockSize);
+      }
       for (const Candidate& candidate : candidates_)
         prefetch_key(*context_.store, context_.store->get_key(candidate.slot));
       for (const Candidate& candidate : candidates_) announce_term(stage, tools, candidate);
@@ -50,17 +54,28 @@ void SourceScanner::scan_blocks(const Stage& stage, GroupTools& tools, size_t fi
   });
 }
 
+void SourceScanner::prefetch_block(const Stage& stage, Slot first_slot) const {
+  const Value* const values = &context_.store->get_value(first_slot);
+  for (size_t index = 0; index < kBlockSize; index += kCacheLineBytes / sizeof(Value)) prefetch_line(values + index);
+  prefetch_line(&context_.store->get_flag_word(first_slot, stage.flag));
+}
+
 void SourceScanner::scan_block(const Stage& stage, Slot first_slot) {
   const SlotStore& store = *context_.store;
   const GroupTable& group = context_.groups[stage.group_index];
   const Value* const values = &store.get_value(first_slot);
   uint64_t* const flags = &store.get_flag_word(first_slot, stage.flag);
+  int32_t max_magnitude = 0;
+  for (uint32_t index = 0; index < kBlockSize; ++index)
+    max_magnitude = std::max(max_magnitude, std::abs(values[index]));
+  if (max_magnitude < group.get_min_source_magnitude()) return;
   std::array<uint64_t, kFlagWordCount> new_sources;
-  std::array<uint64_t, kFlagWordCount> hubs;
+  std::array<uint64_t, kFlagWordCount> hubs{};
   uint32_t nonzero_words = 0;
   for (uint32_t word = 0; word < kFlagWordCount; ++word) {
     new_sources[word] = mark_large_values(values + size_t{64} * word, group.get_min_source_magnitude()) & ~flags[word];
-    hubs[word] = mark_large_values(values + size_t{64} * word, group.get_min_hub_magnitude());
+    if (max_magnitude >= group.get_min_hub_magnitude())
+      hubs[word] = mark_large_values(values + size_t{64} * word, group.get_min_hub_magnitude());
     nonzero_words |= ((new_sources[word] | hubs[word]) != 0 ? 1U : 0U) << word;
   }
   for (; nonzero_words != 0; nonzero_words &= nonzero_words - 1) {

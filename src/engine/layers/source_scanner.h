@@ -46,6 +46,7 @@ class SourceScanner {
     bool is_hub = false;
   };
 
+  void prefetch_block(const Stage& stage, Slot first_slot) const;
   void scan_block(const Stage& stage, Slot first_slot);
   void announce_term(const Stage& stage, GroupTools& tools, const Candidate& candidate);
 
