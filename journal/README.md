@@ -722,3 +722,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1222](bug-1222-drain-waits-for-earlier-release.md): a drain waits for a worker of an earlier release
 - [1223](bug-1223-move-back-to-same-path.md): a move of a running local cluster that ends at the same path loses writes
 - [1224](bug-1224-backup-keeps-rolled-back-job.md): after a job is rolled back from an older backup, newer backups report lost data
+- [1300](bug-1300-gradient-truncates-large-preparation.md): a gradient truncates a preparation whose shifted states have no efficient form
+- [1320](bug-1320-save-drops-replacement-of-lost-layer.md): a save was discarded for a checkpoint of the same step that had lost its files
+- [1321](bug-1321-save-confirms-abandoned-checkpoint.md): `save` succeeded for an abandoned checkpoint
+- [1322](bug-1322-machine-starts-from-outdated-sibling-copy.md): a machine started from a directory that lacked the writes of a second copy
