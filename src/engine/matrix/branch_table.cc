@@ -13,7 +13,8 @@ BranchTable::BranchTable(const MatrixContext& context, std::vector<Layer> layers
       hashes_(context.budget),
       signs_(context.budget),
       mode_offsets_(hasher_.get_orbits().get_mode_count() + 1),
-      mode_gates_(context.budget) {
+      mode_gates_(context.budget),
+      gate_lanes_(context.budget) {
   const Algebra algebra = hasher_.get_orbits().get_algebra();
   const uint32_t mode_count = hasher_.get_orbits().get_mode_count();
   for (uint32_t index = 0; index < layers_.size(); ++index) {
@@ -43,6 +44,7 @@ BranchTable::BranchTable(const MatrixContext& context, std::vector<Layer> layers
       ++gate_index;
     }
   }
+  if (context.instruction_set == InstructionSet::kAvx512) gate_lanes_.assign_gates(mode_offsets_, mode_gates_, gates_.size());
 }
 
 BranchFinder::BranchFinder(const BranchTable& table)

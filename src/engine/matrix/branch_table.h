@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/matrix/gate_lanes.h"
 #include "engine/matrix/layer_schedule.h"
 #include "engine/matrix/matrix_context.h"
 
@@ -35,6 +36,8 @@ class BranchTable {
   [[nodiscard]] std::span<const uint32_t> get_mode_gates(Mode mode) const {
     return {mode_gates_.data() + mode_offsets_[mode], mode_gates_.data() + mode_offsets_[mode + 1]};
   }
+  // It is empty without AVX-512.
+  [[nodiscard]] const GateLanes& get_gate_lanes() const { return gate_lanes_; }
   // Returns an upper bound on the sum of the sizes of get_mode_gates for this many distinct modes.
   [[nodiscard]] size_t bound_gate_count(size_t mode_count) const {
     return std::min(mode_count * max_mode_gate_count_, mode_gates_.size());
@@ -50,6 +53,7 @@ class BranchTable {
   std::vector<size_t> mode_offsets_;
   Buffer<uint32_t> mode_gates_;
   size_t max_mode_gate_count_ = 0;
+  GateLanes gate_lanes_;
 };
 
 // Lists the branches of one string at a time, for one thread. Results are valid until the next call of their method.
@@ -60,11 +64,13 @@ class BranchFinder {
   // Returns the gates that anticommute with the string.
   template <bool kRecordsPositions = false>
   std::span<const uint32_t> list_gates(std::span<const Mode> modes) {
-    const size_t count = table_.bound_gate_count(modes.size());
-    if (count >= gates_.size()) gates_.resize(count + 1);
+    const size_t count = table_.bound_gate_count(modes.size()) + GateLanes::kPaddingCount;
+    if (count > gates_.size()) gates_.resize(count);
     if (kRecordsPositions) positions_.resize(gates_.size());
     uint32_t* const positions = positions_.data();
     uint32_t* const gates = gates_.data();
+    if (const GateLanes& lanes = table_.get_gate_lanes(); !lanes.is_empty())
+      return {gates, lanes.list_gates(modes, gates, kRecordsPositions ? positions : nullptr)};
     uint16_t* const parities = parities_.data();
     uint32_t* end = gates;
     for (const Mode mode : modes) {

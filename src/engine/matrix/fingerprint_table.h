@@ -15,6 +15,7 @@ namespace paulimesh::matrix {
 class FingerprintTable {
  public:
   static constexpr uint32_t kAbsent = UINT32_MAX;
+  static constexpr size_t kNearSlotCount = 4;  // That find_index reads at once.
 
   class Slot {
    public:
@@ -45,7 +46,7 @@ class FingerprintTable {
   void reset_slots(size_t shard_slot_count) {
     constexpr size_t kMinSlotCount = 256;
     shard_slot_count_ = std::max(shard_slot_count, kMinSlotCount);
-    slots_.assign_zeros(shard_slot_count_ * shard_count_);
+    slots_.assign_zeros(shard_slot_count_ * shard_count_ + kNearSlotCount - 1);
   }
   void release_slots() {
     shard_slot_count_ = 0;
@@ -73,6 +74,15 @@ class FingerprintTable {
   }
   [[nodiscard]] Slot& find_slot(const Fingerprint& fingerprint) const {
     return find_slot(fingerprint, get_first_slot(fingerprint));
+  }
+  // Equals the index of find_slot, while no thread writes. It mostly takes no unpredictable jump for a present entry.
+  [[nodiscard]] uint32_t find_index(const Fingerprint& fingerprint, Slot* slot) const {
+    size_t offset = 0;
+    for (size_t next = 1; next < kNearSlotCount; ++next) offset += next * (slot[next].second_ == fingerprint.second ? 1 : 0);
+    const Slot& near_slot = slot[offset % kNearSlotCount];
+    if (near_slot.successor_ != 0 && near_slot.ends_search(fingerprint)) [[likely]]
+      return near_slot.get_index();
+    return find_slot(fingerprint, slot).get_index();
   }
   // Adds a fingerprint that the table does not have. No other method may run meanwhile.
   void insert_concurrently(const Fingerprint& fingerprint, uint32_t index) {

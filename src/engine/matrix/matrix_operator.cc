@@ -225,7 +225,7 @@ void MatrixOperator::join_workers(std::span<const double> shares, const Window* 
   redistribute_terms(attachments, [&]() -> std::optional<TermMap> {
     if (window == nullptr) return TermMap(context_.hasher.get_orbits().get_mode_count(), shares_);
     return plan_term_map(context_, context_.workers, BranchTable(context_, window->totals), terms_, {},
-                         map_ ? &*map_ : nullptr, shares_);
+                         map_ ? &*map_ : nullptr, shares_, kMinLabeledTermCount, rule_.max_term_count);
   });
   if (window != nullptr && hash_selection() != state_.selection_hash)
     throw AccountingError("the restored or moved terms are not those of the last selection");
@@ -272,7 +272,7 @@ void MatrixOperator::begin_window(const Window& window, SelectionObserver* obser
   has_placed_terms_ = true;
   state_.selection_hash = hash_selection();
   redistribute_terms(observer, [&] {
-    return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_);
+    return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_, kMinLabeledTermCount, rule_.max_term_count);
   });
   selection.origins.assign_zeros(0);
   build_matrix(branches);

@@ -166,7 +166,7 @@ class SourceLinker {
       for (Probe& probe : batch) probe.slot = table.get_first_slot(probe.lookup->get_fingerprint());
       prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot; });
       // A probe sequence may reach the next cache line.
-      prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot + 2; });
+      prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot + FingerprintTable::kNearSlotCount - 1; });
     };
 
     BranchFinder& finder = scratch.finder;
@@ -175,7 +175,7 @@ class SourceLinker {
       const auto [lookup, slot] = probe;
       const size_t source = lookup->tag / 2;
       const std::span<const Mode> modes = get_modes(source);
-      const uint32_t column = table.find_slot(lookup->get_fingerprint(), slot).get_index();
+      const uint32_t column = table.find_index(lookup->get_fingerprint(), slot);
       if (column != FingerprintTable::kAbsent) {
         if (std::exchange(signed_source, source) != source) finder.compute_source_signs(modes);
         // The source gives its branch the signed angle, and receives the negative.

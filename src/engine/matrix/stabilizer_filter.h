@@ -38,10 +38,14 @@ class StabilizerFilter {
   [[nodiscard]] bool may_have_stabilizer(const HashChanges& source_changes, uint32_t gate) const {
     const auto* const source_vectors = reinterpret_cast<const __m128i*>(source_changes.data());
     const auto* const gate_vectors = reinterpret_cast<const __m128i*>(&gate_changes_[gate * stride_]);
-    __m128i matches = _mm_setzero_si128();
-    for (size_t index = 0; index < stride_ * sizeof(uint16_t) / sizeof(__m128i); index += 2) {
-      matches |= _mm_cmpeq_epi16(source_vectors[index], gate_vectors[index]) |
-                 _mm_cmpeq_epi16(source_vectors[index + 1], gate_vectors[index + 1]);
+    const auto compare_vectors = [&](size_t index) {
+      return _mm_cmpeq_epi16(source_vectors[index], gate_vectors[index]) |
+             _mm_cmpeq_epi16(source_vectors[index + 1], gate_vectors[index + 1]);
+    };
+    __m128i matches = compare_vectors(0);
+    if (stride_ > kVectorSize) [[unlikely]] {
+      for (size_t index = 2; index < stride_ * sizeof(uint16_t) / sizeof(__m128i); index += 2)
+        matches |= compare_vectors(index);
     }
     return _mm_movemask_epi8(matches) != 0;
   }

@@ -17,9 +17,8 @@ namespace {
 constexpr double kTermCost = 10;
 constexpr double kCrossingBranchCost = 0.9;
 constexpr double kMoveCost = 1.6 / 2;
-// When owners are rebalanced, all wait for the worker that sends the most terms, about three times the mean. They
-// fill a part of that wait with evaluations.
-constexpr double kBusiestSenderRatio = 2;
+// When owners are rebalanced, all wait for the worker that sends the most terms: this multiple of the mean.
+constexpr double kBusiestSenderRatio = 3.5;
 
 constexpr double kSampledSourceCount = 2048;      // And as many leaves.
 constexpr size_t kMaxWeighedTermCount = 1 << 17;  // On each worker.
@@ -28,6 +27,8 @@ constexpr double kMaxImbalance = 0.02;            // Beyond the sampling error.
 constexpr double kMaxGateCountRatio = 1.3;
 constexpr double kMaxCrossingRatio = 1.1;
 constexpr double kCrossingSlack = 0.01;
+// Labels usually serve all windows, so their number anticipates up to this much growth.
+constexpr uint64_t kMaxGrowthRatio = 128;
 // Labels are not searched if the generators have more modes than this plus the terms of a worker.
 constexpr size_t kMaxGeneratorModeCount = 1 << 16;
 
@@ -52,12 +53,12 @@ class TermMapPlanner {
     source_count_ = counts[1];
   }
 
-  std::optional<TermMap> plan_map(uint64_t min_labeled_term_count) {
+  std::optional<TermMap> plan_map(uint64_t min_labeled_term_count, uint64_t max_term_count) {
     if (worker_count_ == 1 || source_count_ == 0 || term_count_ < min_labeled_term_count * worker_count_) {
       return omit_current_map(TermMap(context_.hasher.get_orbits().get_mode_count(), shares_));
     }
     survey_terms();
-    const std::string proposal = group_.broadcast_value(sample_ ? propose_labels() : std::string());
+    const std::string proposal = group_.broadcast_value(sample_ ? propose_labels(max_term_count) : std::string());
     ByteReader proposal_reader(proposal);
     if (proposal_reader.read_value<bool>())
       current_classes_.emplace(context_.hasher.get_orbits(), current_->get_mode_labels());
@@ -171,13 +172,14 @@ class TermMapPlanner {
   }
 
   // Encodes whether to assign the current classes again, and any new labels.
-  [[nodiscard]] std::string propose_labels() const {
+  [[nodiscard]] std::string propose_labels(uint64_t max_term_count) const {
     const bool searches_labels = can_search_labels() && (current_ == nullptr || has_outdated_labels());
     std::string bytes;
     append_value(bytes,
                  current_ != nullptr && (searches_labels || current_imbalance_ > kMaxImbalance || has_idle_owner()));
     if (searches_labels) {
-      append_array(bytes, search_mode_labels(context_, branches_, *sample_, worker_count_, term_count_));
+      const uint64_t later_count = std::clamp(max_term_count, term_count_, kMaxGrowthRatio * term_count_);
+      append_array(bytes, search_mode_labels(context_, branches_, *sample_, worker_count_, later_count));
     } else if (current_ == nullptr) {
       append_array(bytes, std::vector<Label>(context_.hasher.get_orbits().get_mode_count()));
     }
@@ -277,9 +279,9 @@ class TermMapPlanner {
 std::optional<TermMap> plan_term_map(const MatrixContext& context, WorkerGroup& group, const BranchTable& branches,
                                      const TermList& local_terms, std::span<const uint32_t> origins,
                                      const TermMap* current, std::span<const double> shares,
-                                     uint64_t min_labeled_term_count) {
+                                     uint64_t min_labeled_term_count, uint64_t max_term_count) {
   return TermMapPlanner(context, group, branches, local_terms, origins, current, shares)
-      .plan_map(min_labeled_term_count);
+      .plan_map(min_labeled_term_count, max_term_count);
 }
 
 }  // namespace paulimesh::matrix
