@@ -44,7 +44,8 @@ BranchTable::BranchTable(const MatrixContext& context, std::vector<Layer> layers
       ++gate_index;
     }
   }
-  if (context.instruction_set == InstructionSet::kAvx512) gate_lanes_.assign_gates(mode_offsets_, mode_gates_, gates_.size());
+  if (context.instruction_set == InstructionSet::kAvx512)
+    gate_lanes_.assign_gates(mode_offsets_, mode_gates_, gates_.size());
 }
 
 BranchFinder::BranchFinder(const BranchTable& table)

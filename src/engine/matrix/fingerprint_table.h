@@ -78,7 +78,8 @@ class FingerprintTable {
   // Equals the index of find_slot, while no thread writes. It mostly takes no unpredictable jump for a present entry.
   [[nodiscard]] uint32_t find_index(const Fingerprint& fingerprint, Slot* slot) const {
     size_t offset = 0;
-    for (size_t next = 1; next < kNearSlotCount; ++next) offset += next * (slot[next].second_ == fingerprint.second ? 1 : 0);
+    for (size_t next = 1; next < kNearSlotCount; ++next)
+      offset += next * (slot[next].second_ == fingerprint.second ? 1 : 0);
     const Slot& near_slot = slot[offset % kNearSlotCount];
     if (near_slot.successor_ != 0 && near_slot.ends_search(fingerprint)) [[likely]]
       return near_slot.get_index();

@@ -10,8 +10,8 @@
 
 namespace paulimesh::matrix {
 
-// Lists the gates that anticommute with a string, with AVX-512. The string is a bitmap in two vector registers, in which
-// one instruction looks up the other modes of 8 gates of a mode.
+// Lists the gates that anticommute with a string, with AVX-512. The string is a bitmap in two vector registers, in
+// which one instruction looks up the other modes of 8 gates of a mode.
 class GateLanes {
  public:
   // The outputs of list_gates need this much room beyond the gates of all modes.

@@ -272,7 +272,8 @@ void MatrixOperator::begin_window(const Window& window, SelectionObserver* obser
   has_placed_terms_ = true;
   state_.selection_hash = hash_selection();
   redistribute_terms(observer, [&] {
-    return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_, kMinLabeledTermCount, rule_.max_term_count);
+    return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_,
+                         kMinLabeledTermCount, rule_.max_term_count);
   });
   selection.origins.assign_zeros(0);
   build_matrix(branches);

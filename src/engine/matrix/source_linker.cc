@@ -166,7 +166,8 @@ class SourceLinker {
       for (Probe& probe : batch) probe.slot = table.get_first_slot(probe.lookup->get_fingerprint());
       prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot; });
       // A probe sequence may reach the next cache line.
-      prefetch_each_into_l2(batch, [](const Probe& probe) { return probe.slot + FingerprintTable::kNearSlotCount - 1; });
+      prefetch_each_into_l2(batch,
+                            [](const Probe& probe) { return probe.slot + FingerprintTable::kNearSlotCount - 1; });
     };
 
     BranchFinder& finder = scratch.finder;
