@@ -6,6 +6,8 @@ stage, where [the prototype](prototype-matrix-layers.md) had about 0.8 on 64 wor
 **Cause.** The label search minimized the share of the branches that change a label, and a recursive bisection then assigned the labels. But a source
 costs one ghost for each distinct owner, however many branches cross.
 
+[slice-moves.md](slice-moves.md) has the later changes: moves in place, the parallel search, and the cause of the ghosts of `periodic`.
+
 ## Design
 
 - The search minimizes the ghosts of sampled sources, a remote one counting twice, plus the deviation of the loads.

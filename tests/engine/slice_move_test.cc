@@ -5,9 +5,11 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <numeric>
 
+#include "compiler/compiler.h"
 #include "engine/layers/layer_operator.h"
 #include "engine/layers/term_transfer.h"
 #include "reference/hubbard_quench.h"
