@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <deque>
+#include <future>
 #include <set>
 #include <system_error>
 #include <thread>
@@ -76,6 +79,46 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
     if (!has_busy_holder || std::chrono::steady_clock::now() > busy_deadline) ++failed_round_count;
   }
   throw FileUnavailable(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
+}
+
+void FileFetcher::read_records_in_parallel(const FileLocation& location, uint64_t range_bytes,
+                                           const std::function<void(uint64_t byte_count)>& report_bytes,
+                                           const std::function<void(std::string record)>& sink) const {
+  // Each range would wait for an unreachable holder again, so only the first one is asked.
+  FileLocation first_copy = location;
+  first_copy.holders.resize(std::min<size_t>(location.holders.size(), 1));
+  const auto read_range = [&](uint64_t begin) {
+    std::vector<std::string> records;
+    read_records(first_copy, {begin, begin + range_bytes}, [&](std::string record) {
+      report_bytes(record.size());
+      records.push_back(std::move(record));
+    });
+    return records;
+  };
+  uint64_t offset = 0;  // `sink` has the records that start before it.
+  try {
+    std::deque<std::future<std::vector<std::string>>> ranges;
+    for (uint64_t requested_end = 0; offset < location.file.size; offset += range_bytes, ranges.pop_front()) {
+      for (; ranges.size() < kParallelReadCount && requested_end < location.file.size; requested_end += range_bytes) {
+        try {
+          ranges.push_back(std::async(std::launch::async, read_range, requested_end));
+        } catch (const std::system_error&) {
+          // Callers would take a lack of threads for an error of the disk.
+          ranges.push_back(std::async(std::launch::deferred, read_range, requested_end));
+        }
+      }
+      for (std::string& record : ranges.front().get()) sink(std::move(record));
+    }
+    return;
+  } catch (const FileUnavailable&) {
+    if (location.holders.size() < (offset == 0 ? 2U : 1U)) throw;
+  }
+  FileLocation other_copies = location;
+  std::ranges::rotate(other_copies.holders, other_copies.holders.begin() + 1);
+  read_records(other_copies, {offset}, [&](std::string record) {
+    report_bytes(record.size());
+    sink(std::move(record));
+  });
 }
 
 std::string FileFetcher::read_content(const FileLocation& location) const {

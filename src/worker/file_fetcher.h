@@ -12,6 +12,10 @@
 
 namespace paulimesh {
 
+// One connection carries about a third of a link's rate, so a file of this size is read on several.
+inline constexpr uint64_t kMinParallelReadBytes = 256 << 20;
+inline constexpr size_t kParallelReadCount = 3;
+
 class FileUnavailable : public Interrupted {
  public:
   using Interrupted::Interrupted;
@@ -30,6 +34,11 @@ struct FileFetcher {
 
   void read_records(const FileLocation& location, RecordRange range,
                     const std::function<void(std::string record)>& sink) const;
+  // Passes all records to `sink` in order. It reads kParallelReadCount ranges of `range_bytes` ahead, each on its own
+  // connection and thread, which call `report_bytes` for each record that arrives. Requires the file's size.
+  void read_records_in_parallel(const FileLocation& location, uint64_t range_bytes,
+                                const std::function<void(uint64_t byte_count)>& report_bytes,
+                                const std::function<void(std::string record)>& sink) const;
   [[nodiscard]] std::string read_content(const FileLocation& location) const;
 };
 

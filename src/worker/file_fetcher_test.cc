@@ -34,5 +34,42 @@ TEST(FileFetcherTest, WaitsForABusyHolderButNotForAnAbsentFile) {
   EXPECT_THROW(std::ignore = fetcher.read_content(location), FileUnavailable);
 }
 
+TEST(FileFetcherTest, ParallelRangesArriveInOrderAlsoIfTheFirstHolderFails) {
+  constexpr uint64_t kRangeBytes = 1000;
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const auto writer = store.create_file("a");
+  std::vector<std::string> expected_records;
+  uint64_t expected_bytes = 0;
+  // Some records are longer than a range.
+  for (size_t index = 1; index < 40; ++index) {
+    writer->append_record(expected_records.emplace_back(index * index, static_cast<char>(index)));
+    expected_bytes += index * index;
+  }
+  const FileReference file = store.commit_file(*writer);
+  FileServer server(store, 16);
+  std::atomic<int> remaining_request_count = 0;
+  const Listener first_listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    if (remaining_request_count-- > 0) server.handle_request(std::move(connection), request);
+  });
+  const Listener second_listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    server.handle_request(std::move(connection), request);
+  });
+  const FileLocation location{file,
+                              {{"first", fmt::format("127.0.0.1:{}", first_listener.get_port())},
+                               {"second", fmt::format("127.0.0.1:{}", second_listener.get_port())}}};
+  const FileFetcher fetcher{.wait = {std::chrono::seconds(60)}};
+  for (const int request_count : {1000, 7, 0}) {
+    remaining_request_count = request_count;
+    std::vector<std::string> records;
+    std::atomic<uint64_t> reported_bytes = 0;
+    fetcher.read_records_in_parallel(
+        location, kRangeBytes, [&](uint64_t byte_count) { reported_bytes += byte_count; },
+        [&](std::string record) { records.push_back(std::move(record)); });
+    EXPECT_EQ(records, expected_records) << request_count;
+    EXPECT_GE(reported_bytes, expected_bytes);
+  }
+}
+
 }  // namespace
 }  // namespace paulimesh

@@ -14,6 +14,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxConcurrentCopyCount = 4;
+constexpr uint64_t kCopiedRangeBytes = 8 << 20;
 constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::seconds kScrubInterval{2};
 // A scrub reads the status of every file, and a year of results may be 100,000 files.
@@ -135,11 +136,19 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
                               nullptr,
                               &context_.health,
                               TransferPriority::kBackground};
-    fetcher.read_records(location, {}, [&](const std::string& record) {
-      writer->append_record(record);
+    const auto report_bytes = [&](uint64_t byte_count) {
       const std::scoped_lock lock(mutex_);
-      copied_bytes_[file.name] += record.size();
-    });
+      copied_bytes_[file.name] += byte_count;
+    };
+    if (file.size >= kMinParallelReadBytes) {
+      fetcher.read_records_in_parallel(location, kCopiedRangeBytes, report_bytes,
+                                       [&](const std::string& record) { writer->append_record(record); });
+    } else {
+      fetcher.read_records(location, {}, [&](const std::string& record) {
+        writer->append_record(record);
+        report_bytes(record.size());
+      });
+    }
     if (!file.has_only_name() && writer->get_reference() != file)
       throw InvalidFile("the copy differs from its reference");
     context_.store.commit_file(*writer);

@@ -58,10 +58,27 @@ class RecordQueue {
   std::exception_ptr error_;
 };
 
+// Divides each large file that this worker downloads whole. A file with several readers fills its holder's link anyway.
+std::vector<FileSlice> split_remote_files(const FileFetcher& fetcher, const std::vector<FileSlice>& slices) {
+  std::vector<FileSlice> parts;
+  for (const FileSlice& slice : slices) {
+    const FileReference& file = slice.location.file;
+    const bool is_split = slice.begin == 0 && slice.end >= file.size && file.size >= kMinParallelReadBytes &&
+                          (fetcher.local_store == nullptr || !fetcher.local_store->has_file(file.name));
+    parts.push_back(slice);
+    for (size_t index = 1; is_split && index < kParallelReadCount; ++index) {
+      parts.back().end = file.size * index / kParallelReadCount;
+      parts.push_back({slice.location, parts.back().end, slice.end});
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 
-void read_slice_chunks(const FileFetcher& fetcher, const std::vector<FileSlice>& slices,
+void read_slice_chunks(const FileFetcher& fetcher, const std::vector<FileSlice>& file_slices,
                        const std::function<void(const ChunkReader& read_chunk)>& consume_chunks) {
+  const std::vector<FileSlice> slices = split_remote_files(fetcher, file_slices);
   RecordQueue queue(slices.size());
   std::atomic<size_t> next_index = 0;
   const auto read_slices = [&] {
