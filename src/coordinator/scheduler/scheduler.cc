@@ -64,11 +64,12 @@
 // - It waits for memory: It moves, evicts runs of later or lower-priority jobs, or is suspended. The first job can
 //   always take the whole cluster, so there is no deadlock.
 // - It ends last, and idle workers would end it 20% sooner: It is resized, at most three times.
-// - No worker is idle, and it has far more than it needs: It gives up the rest.
+// - No worker is idle, there are other runs, and it has far more than it needs: It gives up the rest.
 // - Its members name a straggler: That worker leaves, and is avoided for 3 minutes.
 // - A worker drains: Runs leave it at their next step, and its files are copied.
 // - A worker restarts, or is silent for `--worker-timeout` (3 s), or for half of that with a closed data port: Its runs
 //   restart from their checkpoints, and its files are copied again.
+// - All workers have restarted: A run with a large checkpoint waits up to 10 s for a member for each term file.
 //
 // Before a refusal for memory, the step is tried in these ways, since each can need less memory:
 // 1. From a checkpoint of its own layer.
