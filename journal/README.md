@@ -90,6 +90,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Moving the terms of a large operator](rebalancing.md)
 - [Stragglers](stragglers.md)
 - [Small levels on few workers](level-subgroups.md)
+- [The main job on 16 machines: 0.7.0 against 0.8.0](speed-0.8.md)
 
 ### Scheduling and memory
 
