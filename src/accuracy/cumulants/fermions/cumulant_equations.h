@@ -7,6 +7,7 @@
 #include <span>
 
 #include "accuracy/cumulants/fermions/block_set.h"
+#include "base/prefetch.h"
 
 namespace paulimesh::cumulants::fermions {
 
@@ -46,9 +47,16 @@ class ProductSums {
   void add_sums(const float* values, float* sums) const {
     if (terms_.empty()) return;
     std::array<float, ChunkRunner::kChunkSize> own_sums{};
+    constexpr size_t kValuePrefetchDistance = 48;
+    constexpr size_t kTermPrefetchDistance = 128;
+    const Term* const terms = terms_.data();
+    const size_t count = terms_.size();
 #pragma GCC unroll 4
-    for (const Term& term : terms_) {
-      float product = term.factor * values[term.columns[0] % (1U << kColumnBitCount)];
+    for (size_t position = 0; position < count; ++position) {
+      prefetch_address(terms + std::min(position + kTermPrefetchDistance, count - 1));
+      prefetch_address(values + terms[std::min(position + kValuePrefetchDistance, count - 1)].get_first_column());
+      const Term& term = terms[position];
+      float product = term.factor * values[term.get_first_column()];
       for (size_t index = 1; index < kDegree; ++index) product *= values[term.columns[index]];
       own_sums[term.columns[0] >> kColumnBitCount] += product;
     }
@@ -57,6 +65,8 @@ class ProductSums {
 
  private:
   struct Term {
+    [[nodiscard]] uint32_t get_first_column() const { return columns[0] % (1U << kColumnBitCount); }
+
     std::array<uint32_t, kDegree> columns;
     float factor;
   };
