@@ -102,6 +102,7 @@ std::vector<int> balance_tasks(const std::vector<WorkerSetup>& setups, uint64_t 
   });
   EXPECT_THAT(errors, testing::Each(std::exception_ptr()));
   std::vector<int> request_counts;
+  request_counts.reserve(worker_count);
   for (const CountingTasks& worker_tasks : tasks) request_counts.push_back(worker_tasks.get_request_count());
   return request_counts;
 }
