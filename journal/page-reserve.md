@@ -30,5 +30,6 @@ forecast and no idle processors.
 | 0.7.0 | 2.29, 2.23 | | 401-447 | 28.5, 31.5 |
 | Reserve of the whole estimated peak | 1.69, 1.29 | 2.15, 1.44 | 516-565 | 30.7, 28.1 |
 
-The system time includes sockets and yields. The estimate has a margin, which raised the resident peak by a quarter, so the reserve now covers 80% of it.
+The system time includes sockets and yields. The estimate has a margin, which raised the resident peak by a quarter, so the reserve now covers 80% of it. One later
+run, with other changes to the engine, then had peaks of 433 to 488 MB, and 1.70 and 0.43 system seconds.
 The wall times do not resolve the gain. **It is not measured on separate machines.**

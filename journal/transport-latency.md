@@ -48,3 +48,5 @@ more, and competes more with the steps for a shorter time; see [the earlier comp
 | The expected cost of a move omitted the rebuilt caches | Under a cutoff it includes 1.5 steps |
 
 The simulated cluster tests the second and third, and a unit test the fifth. Their gains in seconds are not measured.
+
+A job without `resources.workers` still pays for its first resize: the joining workers waited 1.4 s at layer 140 of `hubbard` at 7e-6, five steps before the layer rule began.
