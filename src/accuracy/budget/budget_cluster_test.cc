@@ -5,6 +5,7 @@
 
 #include <numbers>
 
+#include "accuracy/budget/term_evaluator.h"
 #include "accuracy/saved_frame.h"
 #include "engine/steps/operator_io.h"
 #include "reference/budget_jobs.h"
@@ -67,6 +68,18 @@ TEST(BudgetClusterTest, SeveralRoundsAndUnequalSharesChangeNoBit) {
   EXPECT_GT(progress.worker_term_counts[0], 3 * progress.worker_term_counts[1]);
   const RunStatistics& statistics = cluster.get_worker().get_statistics();
   EXPECT_THAT(statistics.remote_branch_count, testing::AllOf(testing::Gt(0), testing::Lt(statistics.branch_count)));
+}
+
+// Rank 0 has nearly all terms, and the last state stores no values, so the other workers steal many evaluations.
+TEST(BudgetClusterTest, StolenEvaluationsChangeNoBit) {
+  Job job = make_hubbard_job({.size = 3, .time_step = 0.05, .step_count = 12}, 0);
+  job.initial_states.resize(TermEvaluator::kMaxStoredStateCount + 1, job.initial_states.front());
+  const auto program = compile_with_budget(job, 5000);
+  ThreadClusterOptions options = make_cluster_options(3, 2);
+  options.shares = {30, 1, 1};
+  const RunResult expected = run_program(program);
+  EXPECT_EQ(expected.corrections.size(), job.initial_states.size());
+  EXPECT_EQ(run_program(program, options), expected);
 }
 
 // The selection has many rounds, between which it must limit the ties.
