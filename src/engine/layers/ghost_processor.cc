@@ -333,8 +333,7 @@ void GhostProcessor::append_entries(const Task& task, Ghost& ghost, KeyView key)
       const Partner partner = locator.locate_partner(gate);
       if (partner.vanishes) continue;
       *code = branch_codes[gate] + branch_count * partner.orbit_code;
-      resolver_.request_slot(partner, locator.get_layer().branches.get_gates()[gate], modes,
-                             code++ - entries_.codes.data());
+      resolver_.request_slot(partner, locator.get_layer().get_generator(gate), modes, code++ - entries_.codes.data());
     }
     entries_.codes.set_end(code);
     entries_.slots.set_end(entries_.slots.data() + entries_.codes.size());
@@ -363,7 +362,7 @@ void GhostProcessor::expand_hubs(const Task& task) {
           path_addends_.push_back(static_cast<Value>(matrix::round_to_integer(weighted_addend)));
           entries_.slots.push_back(0);
           entries_.codes.push_back(0);
-          resolver_.request_slot(partner, path.locator.get_layer().branches.get_gates()[path.gate], path.parent,
+          resolver_.request_slot(partner, path.locator.get_layer().get_generator(path.gate), path.parent,
                                  entries_.codes.size() - 1);
         });
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 
 namespace paulimesh::layers {
 namespace {
@@ -42,9 +43,13 @@ GroupTable::GroupTable(const matrix::MatrixContext& context, const LayerPlan& pl
                        DecayTable(context.budget, orbits, {&layer, 1}),
                        {},
                        {},
-                       {}});
+                       {},
+                       {},
+                       {0}});
     for (const matrix::LayerStructure::Gate& gate : layer.structure->gates) {
       layers_.back().branch_codes.push_back(2 * gate.angle_class + (gate.is_negated ? 1 : 0));
+      std::ranges::copy(gate.generator, std::back_inserter(layers_.back().generator_modes));
+      layers_.back().generator_offsets.push_back(layers_.back().generator_modes.size());
       max_generator_length = std::max(max_generator_length, gate.generator.size());
     }
     layers_.back().labels.resize(layer.structure->gates.size());

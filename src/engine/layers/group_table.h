@@ -67,6 +67,13 @@ class GroupTable {
     std::vector<matrix::Label> labels;   // By gate, under the present map.
     // [gate][chunk of elements]. The highest bit is inverted for signed comparisons. Unused lanes have the maximum.
     std::vector<HashPrefixes> hash_prefixes;
+    // The generators of `branches` in few cache lines. The offsets are by gate, and for the end.
+    ModeList generator_modes;
+    std::vector<uint32_t> generator_offsets;
+
+    [[nodiscard]] std::span<const Mode> get_generator(uint32_t gate) const {
+      return {generator_modes.data() + generator_offsets[gate], generator_modes.data() + generator_offsets[gate + 1]};
+    }
   };
 
   // `plan` must outlive the table. `max_mode_attenuation` is that of the period.

@@ -2,6 +2,7 @@
 
 #include <emmintrin.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -99,13 +100,14 @@ class PartnerLocator {
   // Among the elements with two bits in `matches`, the least first and then second hash give the representative.
   Partner compare_fingerprints(uint32_t gate, uint64_t matches) {
     const uint32_t order = context_.hasher.get_order();
-    const std::span<const Mode> generator = layer_.branches.get_gates()[gate].generator;
+    const std::span<const Mode> generator = layer_.get_generator(gate);
     Partner partner;
     std::pair<uint64_t, uint64_t> least_hashes(UINT64_MAX, UINT64_MAX);
     uint32_t stabilizer_order = 1;
     for (matches &= 0x5555555555555555 >> (64 - 2 * order); matches != 0; matches &= matches - 1) {
       const auto element = static_cast<ElementIndex>(std::countr_zero(matches) / 2);
-      const Fingerprint fingerprint = compute_fingerprint(gate, element);
+      const Fingerprint fingerprint = context_.index.get_key_hasher().hash_image(
+          context_.hasher.get_orbits().get_signed_images(element), generator, modes_);
       const std::pair hashes(fingerprint.first, fingerprint.second);
       if (hashes < least_hashes) {
         least_hashes = hashes;
@@ -129,10 +131,11 @@ class PartnerLocator {
     const uint16_t* const left_images = orbits.get_signed_images(left);
     const uint16_t* const right_images = orbits.get_signed_images(right);
     uint32_t sign = orbits.negates_observable(left) != orbits.negates_observable(right) ? 1 : 0;
-    for (const std::span<const Mode> factor : {generator, modes_}) {
-      for (const Mode mode : factor)
-        sign ^= left_images[mode] ^ right_images[mode] ^ (left_images[mode] > (right_images[mode] | 1) ? 1 : 0);
-    }
+    const auto add_sign = [&](Mode mode) {
+      sign ^= left_images[mode] ^ right_images[mode] ^ (left_images[mode] > (right_images[mode] | 1) ? 1 : 0);
+    };
+    std::ranges::for_each(generator, add_sign);
+    std::ranges::for_each(modes_, add_sign);
     return (sign & 1) != 0;
   }
 

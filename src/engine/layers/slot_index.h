@@ -33,6 +33,15 @@ class KeyHasher {
     return std::bit_cast<Fingerprint>(sum);
   }
 
+  // Returns OrbitHasher::hash_string of the image of a product, given OrbitMap::get_signed_images of an element.
+  [[nodiscard]] Fingerprint hash_image(const uint16_t* signed_images, std::span<const Mode> left,
+                                       std::span<const Mode> right) const {
+    Words sum{};
+    for (const Mode mode : left) sum.words ^= mode_hashes_[signed_images[mode] / 2].words;
+    for (const Mode mode : right) sum.words ^= mode_hashes_[signed_images[mode] / 2].words;
+    return std::bit_cast<Fingerprint>(sum);
+  }
+
  private:
   struct Words {
     uint64_t words __attribute__((vector_size(16)));
@@ -53,6 +62,7 @@ class SlotIndex {
  public:
   explicit SlotIndex(const matrix::MatrixContext& context) : hasher_(context.hasher), buckets_(context.budget) {}
 
+  [[nodiscard]] const KeyHasher& get_key_hasher() const { return hasher_; }
   [[nodiscard]] Fingerprint hash_key(KeyView key) const { return hasher_.hash_key(key); }
 
   // Indexes all slots of `store`, with room for `capacity` slots, to which it limits the store.

@@ -23,12 +23,12 @@ class SlotResolver {
   // Writes the slot of `partner` to the entry `position`, at the latest in resolve_requests. Inverts the lowest bit of
   // that entry's code if the coefficient of i G P is the negative of the representative's. Throws like
   // resolve_requests.
-  void request_slot(const Partner& partner, const matrix::BranchTable::Gate& gate, std::span<const Mode> parent,
+  void request_slot(const Partner& partner, std::span<const Mode> generator, std::span<const Mode> parent,
                     size_t position) {
     // The product is Hermitian. So the factor i and the phases of the three strings give -1 unless G and P have none.
     requests_[products_.size()] = {static_cast<uint32_t>(position), partner.orbit_code,
-                                   ((gate.generator.size() | parent.size()) & 2) != 0};
-    products_.append_product(partner.element, gate.generator, parent);
+                                   ((generator.size() | parent.size()) & 2) != 0};
+    products_.append_product(partner.element, generator, parent);
     if (products_.size() == kBatchSize) resolve_requests();
   }
 
