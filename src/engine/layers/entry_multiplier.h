@@ -3,20 +3,30 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <span>
 
 #include "engine/layers/layer_context.h"
 
 namespace paulimesh::layers {
 
-// Copies in whole chunks of `kChunkSize` elements and at least one, for which both arrays have padding.
+// Copies kChunkSize elements. With AVX2, GCC would expand std::memcpy to moves of 16 bytes.
+template <size_t kChunkSize, typename T>
+void copy_chunk(const T* input, T* output) {
+  using Vector = char __attribute__((vector_size(32), aligned(1), may_alias));
+  static_assert(kChunkSize * sizeof(T) % sizeof(Vector) == 0);
+  for (size_t index = 0; index < kChunkSize * sizeof(T) / sizeof(Vector); ++index) {
+    const Vector bytes = reinterpret_cast<const Vector*>(input)[index];
+    reinterpret_cast<Vector*>(output)[index] = bytes;
+  }
+}
+
+// Copies in whole chunks and at least one, for which both arrays have padding.
 template <size_t kChunkSize, typename T>
 void copy_padded(const T* input, size_t count, T* output) {
   static_assert(kChunkSize * sizeof(T) <= Buffer<T>::kPaddingBytes);
   size_t index = 0;
   do {
-    std::memcpy(output + index, input + index, kChunkSize * sizeof(T));
+    copy_chunk<kChunkSize>(input + index, output + index);
     index += kChunkSize;
   } while (index < count);
 }
@@ -36,8 +46,8 @@ class EntryMultiplier {
                        Value orbit_size) const {
       size_t index = 0;
       do {
-        std::memcpy(slots + first + index, source_slots + index, kChunkSize * sizeof(Slot));
-        std::memcpy(codes + first + index, source_codes + index, kChunkSize * sizeof(EntryCode));
+        copy_chunk<kChunkSize>(source_slots + index, slots + first + index);
+        copy_chunk<kChunkSize>(source_codes + index, codes + first + index);
         std::fill_n(operands + first + index, kChunkSize, static_cast<float>(value));
         std::fill_n(orbit_sizes + first + index, kChunkSize, orbit_size);
         index += kChunkSize;
@@ -102,7 +112,7 @@ class EntryMultiplier {
       replies += __builtin_shufflevector(replies, Words{}, 8, 8, 8, 8, 3, 3, 3, 3);
       const Words prefix_sums = sum + replies;
       sum += __builtin_shufflevector(replies, replies, 7, 7, 7, 7, 7, 7, 7, 7);
-      std::memcpy(output, &prefix_sums, sizeof(prefix_sums));
+      *reinterpret_cast<Words*>(output) = prefix_sums;
       output += kLaneCount;
     }
     for (const Chunk& chunk : chunks.first(has_hub_addends ? chunk_count : 0)) {

@@ -243,8 +243,8 @@ void GhostProcessor::merge_ghosts(const Task& task, const Entries* old_entries) 
       output->value = value;
       output += kept_mask & 1;
       const int32_t max_magnitude = old_entries != nullptr ? ghost.max_magnitude : -1;
-      // The magnitude of kRemovedValue wraps around to itself.
-      if (static_cast<Value>(value < 0 ? 0U - value : value) > max_magnitude) [[unlikely]] {
+      // The condition is false for kRemovedValue, whose magnitude has only the bit 31.
+      if (static_cast<int32_t>(std::abs(int64_t{value})) > max_magnitude) [[unlikely]] {
         key = ghost.peer == rank ? store.get_key(ghost.slot_or_reply) : KeyView{key_bytes, ghost.length};
         break;
       }

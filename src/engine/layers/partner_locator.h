@@ -17,8 +17,8 @@ namespace paulimesh::layers {
 
 // The orbit that one gate maps a string to.
 struct Partner {
-  ElementIndex element = 0;  // Maps the product to the representative.
-  uint8_t orbit_code = 0;
+  uint32_t element = 0;  // Maps the product to the representative.
+  uint32_t orbit_code = 0;
   bool vanishes = false;  // A symmetry negates the string, so its coefficient is always 0.
 };
 
@@ -73,7 +73,7 @@ class PartnerLocator {
     const int first_bit = std::countr_zero(matches);
     if (matches >> first_bit != 3) [[unlikely]]
       return compare_fingerprints(gate, matches);
-    return {static_cast<ElementIndex>(first_bit / 2)};
+    return {static_cast<uint32_t>(first_bit / 2), 0, false};
   }
 
  private:
@@ -101,7 +101,8 @@ class PartnerLocator {
   Partner compare_fingerprints(uint32_t gate, uint64_t matches) {
     const uint32_t order = context_.hasher.get_order();
     const std::span<const Mode> generator = layer_.get_generator(gate);
-    Partner partner;
+    ElementIndex least_element = 0;
+    bool vanishes = false;
     std::pair<uint64_t, uint64_t> least_hashes(UINT64_MAX, UINT64_MAX);
     uint32_t stabilizer_order = 1;
     for (matches &= 0x5555555555555555 >> (64 - 2 * order); matches != 0; matches &= matches - 1) {
@@ -111,15 +112,15 @@ class PartnerLocator {
       const std::pair hashes(fingerprint.first, fingerprint.second);
       if (hashes < least_hashes) {
         least_hashes = hashes;
-        partner = {element};
+        least_element = element;
+        vanishes = false;
         stabilizer_order = 1;
       } else if (hashes == least_hashes) {
         ++stabilizer_order;
-        partner.vanishes |= have_opposite_signs(partner.element, element, generator);
+        vanishes |= have_opposite_signs(least_element, element, generator);
       }
     }
-    partner.orbit_code = context_.store->get_orbit_sizes().find_code(order / stabilizer_order);
-    return partner;
+    return {least_element, context_.store->get_orbit_sizes().find_code(order / stabilizer_order), vanishes};
   }
 
   // Both elements map the product of `generator` and the selected string to the same modes.

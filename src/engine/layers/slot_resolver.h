@@ -26,7 +26,7 @@ class SlotResolver {
   void request_slot(const Partner& partner, std::span<const Mode> generator, std::span<const Mode> parent,
                     size_t position) {
     // The product is Hermitian. So the factor i and the phases of the three strings give -1 unless G and P have none.
-    requests_[products_.size()] = {static_cast<uint32_t>(position), partner.orbit_code,
+    requests_[products_.size()] = {static_cast<uint32_t>(position), static_cast<uint8_t>(partner.orbit_code),
                                    ((generator.size() | parent.size()) & 2) != 0};
     products_.append_product(partner.element, generator, parent);
     if (products_.size() == kBatchSize) resolve_requests();
