@@ -36,7 +36,8 @@ struct ExportArguments {
 Job select_point(Job job, size_t point_index) {
   if (job.accuracy) {
     throw InvalidInput(
-        "export needs a job with \"truncation.cutoff\", such as the cutoff that this job's result reports");
+        "export needs a job with \"truncation.cutoff\", such as the cutoff that this job's result reports, with "
+        "\"rule\": \"gates\"");
   }
   const std::vector<RunSelection> selections = list_runs(job);
   if (point_index >= selections.size()) {

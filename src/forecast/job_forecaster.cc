@@ -34,7 +34,8 @@ RunForecast make_run_forecast(const PilotSeries& series, const CutoffCost& cost)
                   .time_fractions = {0},
                   .term_fractions = {0},
                   .seconds_per_work = cost.thread_seconds / cost.work,
-                  .has_layer_rule = layers::may_use_layers(program)};
+                  .has_layer_rule = cost.term_count >= static_cast<double>(program.min_layer_term_count) &&
+                                    layers::may_use_layers(program)};
   for (const double work : cost.segment_works) run.time_fractions.push_back(run.time_fractions.back() + work);
   for (double& fraction : run.time_fractions) fraction /= run.time_fractions.back();
   for (const double term_count : cost.segment_term_counts)

@@ -31,7 +31,7 @@ Pilot measure_pilot(Program program, const EngineOptions& options, MemoryBudget&
   const double start_thread_seconds = read_thread_seconds();
   const double start_wall_seconds = read_wall_seconds();
   MemoryBudget budget(UINT64_MAX, &parent_budget);
-  // The costs of one rule extrapolate better, and those of single gates bound the memory.
+  // The costs of one rule extrapolate better. Those of the layer rule differ by less than the extrapolation's error.
   program.min_layer_term_count = UINT64_MAX;
   const auto shared_program = std::make_shared<Program>(std::move(program));
   Reservation table_reservation(budget);

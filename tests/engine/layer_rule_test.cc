@@ -354,5 +354,24 @@ TEST(LayerRuleTest, OtherJobsKeepTheRuleOfSingleGates) {
       has_plan([](Job& edited) { edited.truncations[0].cutoff = edited.truncations[0].branch_cutoff = 1e-9; }));
 }
 
+TEST(LayerRuleTest, AutomaticRuleDependsOnTheRelativeCutoffAndNotOnRepeat) {
+  const auto has_plan = [](double cutoff, double coefficient, uint64_t step_count) {
+    Job job = make_hubbard_job({.size = 6, .step_count = step_count}, cutoff);
+    job.truncations[0].rule = CutoffRule::kAutomatic;
+    for (auto& term : job.observables[0].terms) term.coefficient *= coefficient;
+    return layers::plan_layers(compile_program(job, {})).has_value();
+  };
+  for (const uint64_t step_count : {2U, 80U}) {
+    for (const double coefficient : {1.0, -1e-200, 1e200}) {
+      const double scale = std::abs(coefficient);
+      EXPECT_FALSE(has_plan(1e-5 * scale, coefficient, step_count));
+      EXPECT_FALSE(has_plan(3e-6 * scale, coefficient, step_count));
+      EXPECT_TRUE(has_plan(2.3e-6 * scale, coefficient, step_count));
+      EXPECT_TRUE(has_plan(9.2e-7 * scale, coefficient, step_count));
+      EXPECT_FALSE(has_plan(1e-9 * scale, coefficient, step_count));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace paulimesh

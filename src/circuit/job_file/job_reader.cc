@@ -170,7 +170,9 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   }
   if (job.accuracy && job.checkpoint.keep_operator) {
     root.get_member("accuracy")
-        .throw_error("checkpoint.keep_operator needs a separate job with the cutoff that this job's result reports");
+        .throw_error(
+            "checkpoint.keep_operator needs a separate job with the cutoff that this job's result reports, and "
+            "\"rule\": \"gates\"");
   }
   if (has_term_budget(job)) check_term_budget(root, job);
   resolve_layer_rule_conflicts(root, options, job);

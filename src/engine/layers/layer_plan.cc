@@ -23,7 +23,9 @@ constexpr size_t kMaxModeCount = 8192;                     // The size of GateMa
 constexpr int kCutoffBitCount = 7;  // The unit is at most the cutoff over 2^this, if the range of a Value allows it.
 constexpr double kMinCutoffUnits = 32;
 constexpr int kValueBitCount = 30;
-constexpr double kMaxAutomaticCutoff = 3e-6;  // Relative to the 2-norm of the observable's coefficients.
+// Relative to the 2-norm of the observable's coefficients. A quench then peaks at about 1e8 stored terms or more, and
+// gains from several workers. journal/default-rule.md has the measurements.
+constexpr double kMaxAutomaticCutoff = 2.75e-6;
 
 using GateList = std::vector<const CompiledGate*>;
 
