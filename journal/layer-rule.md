@@ -113,6 +113,8 @@ falls from at most 0.35 times the truncated norm to 0.11. The errors of `periodi
 
 ## Why it is not the default
 
+This section describes release 0.7.0. [default-rule.md](default-rule.md) has the present default.
+
 Commit 226aef09 had a value `"auto"` as the default. It switched at 2^23 terms, for cutoffs below 1e-6, steps of about 0.025, and no gate on one qubit.
 The audit noted that no exact value had checked those sizes, so I ran them, with up to 6e7 stored terms:
 

@@ -35,7 +35,7 @@ RunForecast make_run_forecast(const PilotSeries& series, const CutoffCost& cost)
                   .term_fractions = {0},
                   .seconds_per_work = cost.thread_seconds / cost.work,
                   .has_layer_rule = cost.term_count >= static_cast<double>(program.min_layer_term_count) &&
-                                    layers::may_use_layers(program)};
+                                    layers::plan_layers(program).has_value()};
   for (const double work : cost.segment_works) run.time_fractions.push_back(run.time_fractions.back() + work);
   for (double& fraction : run.time_fractions) fraction /= run.time_fractions.back();
   for (const double term_count : cost.segment_term_counts)

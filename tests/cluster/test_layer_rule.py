@@ -43,7 +43,7 @@ def test_layer_rule_gives_another_operator_with_close_values():
     assert layer_point["values"][0] == pytest.approx(gate_point["values"][0], abs=0.003)
 
 
-@pytest.mark.parametrize(("cutoff", "step_count", "expected_rule"), [(9e-7, 28, "layers"), (2e-6, 36, "gates")])
+@pytest.mark.parametrize(("cutoff", "step_count", "expected_rule"), [(9e-7, 31, "layers"), (2e-6, 36, "gates")])
 def test_omitted_rule_is_chosen_from_the_relative_cutoff(cutoff, step_count, expected_rule):
     """The 2-norm of the observable's coefficients is 0.35, so the limit of the layer rule is a cutoff of 9.7e-7."""
     points_by_rule = {
@@ -59,10 +59,10 @@ def test_default_job_continues_under_the_layer_rule_after_an_extension(shared_cl
     job = make_layer_quench(12, truncation={"cutoff": 9e-7}, checkpoint={"keep_operator": True})
     job_id = shared_cluster.submit_job(distribute_job(job, 2))
     assert "rule_norm_change" not in shared_cluster.wait_for_result(job_id)["points"][0]["steps"][-1]
-    shared_cluster.run_command("extend", job_id, "--repeat", 28)
+    shared_cluster.run_command("extend", job_id, "--repeat", 31)
     points = shared_cluster.wait_for_result(job_id)["points"]
     assert "rule_norm_change" in points[0]["steps"][-1]
-    assert points == compute_reference(make_layer_quench(28, truncation={"cutoff": 9e-7}))["points"]
+    assert points == compute_reference(make_layer_quench(31, truncation={"cutoff": 9e-7}))["points"]
 
 
 def test_unknown_rule_is_refused():

@@ -354,6 +354,29 @@ TEST(LayerRuleTest, OtherJobsKeepTheRuleOfSingleGates) {
       has_plan([](Job& edited) { edited.truncations[0].cutoff = edited.truncations[0].branch_cutoff = 1e-9; }));
 }
 
+TEST(LayerRuleTest, AutomaticRuleRequiresSmallAngles) {
+  const auto has_plan = [](const std::string& fields, CutoffRule rule) {
+    Job job = parse_model_job(R"({"type": "hubbard", "size": [4, 6], "steps": 4, )" + fields + "}",
+                              R"([{"pauli": "Z8", "coefficient": 1}])");
+    job.truncations = {{.cutoff = 1e-6, .branch_cutoff = 1e-6, .limits = {}, .rule = rule}};
+    job.computes_corrections = false;
+    return layers::plan_layers(compile_program(job, {})).has_value();
+  };
+  for (const char* fields :
+       {R"("interaction": 4, "time_step": 0.025)", R"("interaction": 6, "time_step": 0.03, "boundary": "periodic")",
+        R"("interaction": 3, "time_step": 0.03, "order": 2)",
+        R"("interaction": 4, "time_step": 0.025, "flux": 0.1, "disorder": {"uniform": 1, "seed": 3})"}) {
+    EXPECT_TRUE(has_plan(fields, CutoffRule::kAutomatic)) << fields;
+  }
+  for (const char* fields :
+       {R"("interaction": 2, "time_step": 0.04)", R"("interaction": 2, "time_step": 0.06, "order": 2)",
+        R"("interaction": 8, "time_step": 0.025)",
+        R"("interaction": 4, "time_step": 0.025, "disorder": {"uniform": 4, "seed": 3})"}) {
+    EXPECT_FALSE(has_plan(fields, CutoffRule::kAutomatic)) << fields;
+    EXPECT_TRUE(has_plan(fields, CutoffRule::kLayers)) << fields;
+  }
+}
+
 TEST(LayerRuleTest, AutomaticRuleDependsOnTheRelativeCutoffAndNotOnRepeat) {
   const auto has_plan = [](double cutoff, double coefficient, uint64_t step_count) {
     Job job = make_hubbard_job({.size = 6, .step_count = step_count}, cutoff);

@@ -23,9 +23,18 @@ constexpr size_t kMaxModeCount = 8192;                     // The size of GateMa
 constexpr int kCutoffBitCount = 7;  // The unit is at most the cutoff over 2^this, if the range of a Value allows it.
 constexpr double kMinCutoffUnits = 32;
 constexpr int kValueBitCount = 30;
-// Relative to the 2-norm of the observable's coefficients. A quench then peaks at about 1e8 stored terms or more, and
-// gains from several workers. journal/default-rule.md has the measurements.
+
+// The limits of CutoffRule::kAutomatic. They belong to kArithmeticVersion, and journal/default-rule.md has the
+// measurements behind them.
+// Relative to the 2-norm of the observable's coefficients. Above it, a quench stays below about 1e8 stored terms.
 constexpr double kMaxAutomaticCutoff = 2.75e-6;
+// This limit and the next are for the sum of a generator's angles in a period.
+// Hopping angles of 0.04 and 0.05 gave up to 1.18 and 1.55 times the errors of single gates.
+constexpr double kMaxAutomaticQuadraticAngle = 0.032;
+// Three parts of a divided layer. With more, one machine is up to 1.9 times slower, and needs more memory.
+constexpr double kMaxAutomaticAngle = 0.095;
+// As the hopping of a Hubbard model has. The errors of other circuits, such as spin chains, were not measured.
+constexpr int kMinAutomaticQuadraticGroupCount = 2;
 
 using GateList = std::vector<const CompiledGate*>;
 
@@ -149,6 +158,21 @@ bool is_layer_rule_selected(const Program& program) {
   return truncation.cutoff <= kMaxAutomaticCutoff * norm;
 }
 
+bool is_within_automatic_limits(const LayerPlan& plan) {
+  std::map<ModeList, double> angle_sums;
+  for (const LayerGroup& group : plan.groups) {
+    for (const matrix::Layer& layer : group.layers) {
+      for (const matrix::LayerStructure::Gate& gate : layer.structure->gates) {
+        const double max_angle = gate.generator.size() == 2 ? kMaxAutomaticQuadraticAngle : kMaxAutomaticAngle;
+        double& angle_sum = angle_sums[gate.generator];
+        angle_sum += std::abs(layer.get_angle(gate));
+        if (angle_sum > max_angle) return false;
+      }
+    }
+  }
+  return std::ranges::count_if(plan.groups, &LayerGroup::adds_hashes) >= kMinAutomaticQuadraticGroupCount;
+}
+
 }  // namespace
 
 bool may_use_layers(const Program& program) {
@@ -191,6 +215,7 @@ std::optional<LayerPlan> plan_layers(const Program& program) {
       layers.assign(1, {});
     }
   }
+  if (truncation.rule == CutoffRule::kAutomatic && !is_within_automatic_limits(plan)) return std::nullopt;
   return plan;
 }
 
