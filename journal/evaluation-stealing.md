@@ -39,7 +39,7 @@ are single runs with equal `points`, in seconds:
 | The first four rows | 5.0 | 8% | 25 | 2.0 |
 | All rows, and the kernel below | 4.4 | 12% | 25 | 3.6 |
 
-The first four rows were not timed apart. The whole runs took 33, 30 and 34 s: the other phases varied more than these gained. Without the busy process,
+The first four rows were not timed apart, and the later versions have other changes of the engine too. The whole runs took 33, 30 and 34 s: the other phases varied more than these gained. Without the busy process,
 four workers in threads sent 110 instead of 120 MB in the phase, most of which are the ghosts' snapshots. The slowest had 1.01 instead of 1.05 times
 the mean processor time.
 
@@ -72,7 +72,7 @@ It takes 18 processor seconds at 1.6e8 terms, a third of them in the sums of its
 |---|---|
 | Four independent segments of rows at once | 0.80 |
 | **Prefetching the operands and the terms** | 0.68 to 0.77; 0.84 at 1e6 terms |
-| Both | 0.68 to 0.70 |
+| Both | 0.67 to 0.75 |
 
 That is about 8% of the reference. **It is still not divided among the workers.** Eight cores compute these sums in 0.7 s, while their stages would send
 each worker over 500 MB, or 2.5 s. The tables' hop sums take 0.4 s to compute, and about twice that to send. Only workers on one host would gain.
