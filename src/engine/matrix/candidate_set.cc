@@ -382,7 +382,8 @@ void CandidateSet::propose_branches(std::span<const Mode> modes, int priority, O
   add_proposals(modes, {scratch.local_branches.data(), end}, outbox);
 }
 
-bool CandidateSet::propose_shard_branches(CandidateShard& shard, int min_priority, Outbox& outbox,
+bool CandidateSet::propose_shard_branches(CandidateShard& shard, int min_priority,
+                                          const std::atomic<size_t>& full_outbox_count, Outbox& outbox,
                                           Scratch& scratch) const {
   constexpr size_t kMaxSourceModeCount = size_t{1} << 24;
   constexpr size_t kScanSize = 256;
@@ -390,6 +391,8 @@ bool CandidateSet::propose_shard_branches(CandidateShard& shard, int min_priorit
   for (size_t first = 0; first < shard.candidates.size(); first += kScanSize) {
     const std::span priorities(&shard.pending_priorities[first], std::min(kScanSize, shard.candidates.size() - first));
     if (std::ranges::max(priorities) < min_priority) continue;
+    // So the others do not wait for a thread that shares its core.
+    if (2 * full_outbox_count.load(std::memory_order_relaxed) > outboxes_.size()) return false;
     size_t count = 0;
     for (size_t offset = 0; offset < priorities.size(); ++offset) {
       indices[count] = first + offset;
@@ -410,11 +413,16 @@ bool CandidateSet::propose_shard_branches(CandidateShard& shard, int min_priorit
 
 void CandidateSet::propose_round(std::vector<uint32_t>& unfinished_shards, int min_priority) {
   std::atomic<size_t> next_position = 0;
+  std::atomic<size_t> full_outbox_count = 0;
   context_.pool.run_tasks(outboxes_.size(), [&](size_t task, uint32_t thread_index) {
     run_vectorized(context_.instruction_set, [&] {
       for (size_t position = next_position++; position < unfinished_shards.size(); position = next_position++) {
         uint32_t& shard = unfinished_shards[position];
-        if (!propose_shard_branches(shards_[shard], min_priority, outboxes_[task], scratch_[thread_index])) break;
+        if (!propose_shard_branches(shards_[shard], min_priority, full_outbox_count, outboxes_[task],
+                                    scratch_[thread_index])) {
+          ++full_outbox_count;
+          break;
+        }
         shard = UINT32_MAX;
       }
     });

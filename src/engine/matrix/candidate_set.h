@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -126,8 +127,9 @@ class CandidateSet {
     int least_score = 0;
   };
 
-  // Returns false if `outbox` became full first.
-  bool propose_shard_branches(CandidateShard& shard, int min_priority, Outbox& outbox, Scratch& scratch) const;
+  // Returns false if `outbox` became full first, or if `full_outbox_count` exceeds half of the outboxes.
+  bool propose_shard_branches(CandidateShard& shard, int min_priority, const std::atomic<size_t>& full_outbox_count,
+                              Outbox& outbox, Scratch& scratch) const;
   void propose_branches(std::span<const Mode> modes, int priority, Outbox& outbox, Scratch& scratch) const;
   // Appends proposals for `branches`, which all belong to the source `modes`.
   void add_proposals(std::span<const Mode> modes, std::span<const LocalBranch> branches, Outbox& outbox) const;

@@ -264,12 +264,12 @@ void MatrixOperator::begin_window(const Window& window, SelectionObserver* obser
         if (observer != nullptr) observer->record_removal(term, thread_index);
       });
   if (observer != nullptr) observer->reorder_terms(selection.origins);
-  const RemovalTotals removal = sum_over_workers(context_.workers, thread_removals.compute_sum());
-  record_change({static_cast<int64_t>(removal.norm_squared), static_cast<double>(removal.l1_norm)},
-                state_.tallies.removed_norm_squared);
   terms_ = std::move(selection.terms);
   state_.threshold = selection.threshold == 0 ? 0 : invert_logarithm(selection.threshold - kUnitPriority);
   has_placed_terms_ = true;
+  const RemovalTotals removal = sum_over_workers(context_.workers, thread_removals.compute_sum());
+  record_change({static_cast<int64_t>(removal.norm_squared), static_cast<double>(removal.l1_norm)},
+                state_.tallies.removed_norm_squared);
   state_.selection_hash = hash_selection();
   redistribute_terms(observer, [&] {
     return plan_term_map(context_, context_.workers, branches, terms_, selection.origins, &*map_, shares_,

@@ -68,9 +68,9 @@ class SourceLinker {
 
  private:
   // Lookups are resolved in batches of at least this many, which hides their cache misses.
-  static constexpr size_t kBatchLookupCount = 512;
-  static constexpr size_t kFilterBatchSize = 32;
-  static constexpr size_t kProbeBatchSize = 16;
+  static constexpr size_t kBatchLookupCount = 2048;
+  static constexpr size_t kFilterBatchSize = 128;
+  static constexpr size_t kProbeBatchSize = 64;
 
   // The tag of a lookup is twice the index of its source, plus 1 if its orbit may vanish.
   [[nodiscard]] uint32_t make_tag(size_t source, uint32_t gate, const StabilizerFilter::HashChanges& changes) const {
