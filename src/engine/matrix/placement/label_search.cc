@@ -15,12 +15,19 @@ constexpr size_t kEvaluationBatchSize = 8;
 constexpr double kBitCost = 0.01;
 // The search ends when a term's class has this small a part of a worker's terms on average.
 constexpr double kTargetClassesPerWorker = 128;
+// Fewer workers have lower limits. More classes raise the bytes of some models there by as much as they lower others'.
+constexpr size_t kMinFineWorkerCount = 8;
+constexpr double kCoarseTargetClassesPerWorker = 32;
 // Limits on the number of all classes. Their assignment takes a few microseconds for each, in each window.
-constexpr size_t kMinClassLimitPerWorker = 256;
-constexpr size_t kMaxClassesPerWorker = 4096;
 constexpr size_t kMinClassLimit = 1 << 12;
 constexpr size_t kMaxClassLimit = 1 << 16;
 constexpr size_t kMinWorkerTermsPerClass = 128;
+
+size_t choose_class_limit(size_t worker_count, uint64_t term_count) {
+  const size_t max_classes_per_worker = worker_count < kMinFineWorkerCount ? 256 : 4096;
+  return std::min(max_classes_per_worker * worker_count,
+                  std::clamp(term_count / worker_count / kMinWorkerTermsPerClass, kMinClassLimit, kMaxClassLimit));
+}
 
 struct RatedCandidate {
   LabelCandidate parities;
@@ -53,9 +60,7 @@ class LabelSearch {
       : context_(context),
         sample_(sample),
         worker_count_(worker_count),
-        max_class_count_(std::clamp(term_count / worker_count / kMinWorkerTermsPerClass,
-                                    std::min(kMinClassLimitPerWorker * worker_count, kMinClassLimit),
-                                    std::min(kMaxClassesPerWorker * worker_count, kMaxClassLimit))),
+        max_class_count_(choose_class_limit(worker_count, term_count)),
         uncut_shares_(sample.get_gate_shares()),
         labels_{{}, std::vector<Label>(context.hasher.get_orbits().get_mode_count())},
         label_counts_(context.pool) {
@@ -77,7 +82,9 @@ class LabelSearch {
 
   std::vector<Label> select_labels() {
     const OrbitMap& orbits = context_.hasher.get_orbits();
-    const double target_entropy = std::log2(kTargetClassesPerWorker * static_cast<double>(worker_count_));
+    const double classes_per_worker =
+        worker_count_ < kMinFineWorkerCount ? kCoarseTargetClassesPerWorker : kTargetClassesPerWorker;
+    const double target_entropy = std::log2(classes_per_worker * static_cast<double>(worker_count_));
     for (double class_entropy = 0; class_entropy < target_entropy;) {
       RatedCandidate* best = find_best_candidate();
       if (best == nullptr) break;
