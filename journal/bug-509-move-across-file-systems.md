@@ -32,8 +32,8 @@ delays one confirmation by 1 s, and is then asked last.
 
 A local cluster lost the writes between the copy and the unlink if its coordinators died before the next `cluster up`, which
 can be days later. Such a write exists only in the moved tree, so it needs a name outside that tree before the unlink. Every copy
-reads the file `copy-sentinel`. From then on, the coordinators keep hard links to etcd's files, and to the workers' files of this
-start, in `DIRECTORY.retained-PORT` (`retained_etcd_files.cc`). A link covers the earlier writes to its file too, so the order of the
+reads the file `copy-sentinel`. From then on, the coordinators keep hard links to etcd's files, and to the workers' files
+([bug 1341](bug-1341-import-into-old-backup-lacks-files.md)), in `DIRECTORY.retained-PORT` (`retained_etcd_files.cc`). A link covers the earlier writes to its file too, so the order of the
 copy does not matter. The next start or stop imports them if the original has been deleted ([bug 1223](bug-1223-move-back-to-same-path.md)),
 and a stop removes them.
 

@@ -136,8 +136,7 @@ void RetentionDirectory::update_links(const std::map<std::string, EtcdFileWatche
         continue;  // etcd has purged a file, and the next call repeats the update.
       }
     }
-    worker_links_.update_links(cluster_directory_, path_, std::filesystem::last_write_time(sentinel_path, error),
-                               changed_directories);
+    worker_links_.update_links(cluster_directory_, path_, changed_directories);
   }
   // The syncs come last, since the links have to precede a deletion that may be imminent.
   for (const std::filesystem::path& path : changed_directories) sync_path(path);

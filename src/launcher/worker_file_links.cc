@@ -41,7 +41,6 @@ std::vector<std::filesystem::path> list_worker_files(const std::filesystem::path
 
 void WorkerFileLinks::update_links(const std::filesystem::path& cluster_directory,
                                    const std::filesystem::path& link_directory,
-                                   std::filesystem::file_time_type start_time,
                                    std::set<std::filesystem::path>& changed_directories) {
   const Clock::time_point now = Clock::now();
   if (now < next_scan_time_) return;
@@ -49,11 +48,7 @@ void WorkerFileLinks::update_links(const std::filesystem::path& cluster_director
   const std::vector<std::filesystem::path> linked_paths = list_worker_files(link_directory);
   std::set<std::filesystem::path> unmatched_paths(linked_paths.begin(), linked_paths.end());
   for (const std::filesystem::path& path : list_worker_files(cluster_directory)) {
-    std::error_code deleted_file;
-    if (unmatched_paths.erase(path) > 0 ||
-        std::filesystem::last_write_time(cluster_directory / path, deleted_file) < start_time) {
-      continue;
-    }
+    if (unmatched_paths.erase(path) > 0) continue;
     const std::filesystem::path directory = (link_directory / path).parent_path();
     std::filesystem::create_directories(directory);
     // It fails if the file has been deleted, or if the worker has its own file system.

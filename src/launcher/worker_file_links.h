@@ -10,12 +10,12 @@ namespace paulimesh {
 // Keeps hard links to the files that the workers of a local cluster write; see retained_etcd_files.h.
 class WorkerFileLinks {
  public:
-  // Links each file `worker-*/files/NAME` of `cluster_directory` that was written at or after `start_time`, at the same
-  // path in `link_directory`, and removes the links of deleted files after a delay. Does nothing if the scans would
-  // otherwise take over 5% of the time. Adds the directories that need a sync to `changed_directories`. Throws
-  // std::system_error.
+  // Links each file `worker-*/files/NAME` of `cluster_directory` at the same path in `link_directory`, since the copy
+  // that imports the links may be of any age. Removes the links of deleted files after a delay. Does nothing if the
+  // scans would otherwise take over 5% of the time. Adds the directories that need a sync to `changed_directories`.
+  // Throws std::system_error.
   void update_links(const std::filesystem::path& cluster_directory, const std::filesystem::path& link_directory,
-                    std::filesystem::file_time_type start_time, std::set<std::filesystem::path>& changed_directories);
+                    std::set<std::filesystem::path>& changed_directories);
 
  private:
   using Clock = std::chrono::steady_clock;

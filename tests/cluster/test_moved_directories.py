@@ -1,6 +1,7 @@
 """Confirmed writes survive a copy or a move of the data beside running daemons."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 
@@ -143,6 +144,28 @@ def test_move_that_ends_at_the_same_path_keeps_later_jobs(start_cluster, killed_
     assert export_terms(cluster, later_id) == expected_terms
     assert list_job_ids(cluster) == {earlier_id, later_id}
     assert list_retention_directories(cluster) == []
+
+
+def test_backup_of_an_earlier_start_imports_the_files_of_later_jobs(start_cluster):
+    """Bug 1341."""
+    cluster = start_cluster(2)
+    backup_path = cluster.directory.with_name("backup")
+    cluster.stop_processes()
+    copy_directory(cluster.directory, backup_path)
+    cluster.start_processes()
+    job_id = cluster.submit_job(KEPT_JOB)
+    cluster.wait_for_result(job_id)
+    expected_terms = export_terms(cluster, job_id)
+    for path in cluster.directory.glob("worker-*/files/[!_]*"):
+        os.utime(path, (path.stat().st_mtime - 3600,) * 2)
+    cluster.start_processes()
+    copy_running_cluster(cluster, cluster.directory.with_name("copy"))
+    run_job_until_retained(cluster)
+    cluster.kill_processes(*cluster.list_names())
+    shutil.rmtree(cluster.directory)
+    backup_path.rename(cluster.directory)
+    cluster.start_processes()
+    assert export_terms(cluster, job_id) == expected_terms
 
 
 def test_snapshot_of_a_running_cluster_restores_a_deleted_job(start_cluster):
