@@ -44,7 +44,7 @@ its scales to the parameter's sensitivity.
 | 100, 1 | a gradient | 0.01 | 0.09 |
 
 A gradient evaluates each final term in two states for each rotation with a parameter, so a large operator with many such rotations costs more
-than these figures show. That was not measured.
+than these figures show ([bug 1340](bug-1340-gradient-of-preparation-is-slow.md)).
 
 **Remaining.** If the shifted states exceed the limits of 64 MiB or 2e9 operations, or one has no efficient form although the point's has,
 the gradient still truncates the preparation ([bug 1300](bug-1300-gradient-truncates-large-preparation.md)). For clusters of 8 to 11 qubits, a sweep and a single point agree only to rounding.

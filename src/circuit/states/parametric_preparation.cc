@@ -1,5 +1,6 @@
 #include "circuit/states/parametric_preparation.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 #include <utility>
@@ -32,7 +33,32 @@ struct StateCollector {
   PreparedStates states{};
 };
 
+// Returns ShiftedStates::light_cones for the first of `rotations`.
+PauliString compute_light_cone(std::span<const Rotation> rotations, uint32_t qubit_count) {
+  PauliString cone(qubit_count, rotations.front().generator);
+  const auto may_anticommute = [&](const PauliFactor& factor) {
+    const Pauli components = cone.get_pauli(factor.qubit);
+    return components != Pauli::kI && (components != factor.pauli || components == Pauli::kY);
+  };
+  for (const Rotation& rotation : rotations.subspan(1)) {
+    if (std::ranges::none_of(rotation.generator, may_anticommute)) continue;
+    for (const auto& [qubit, pauli] : rotation.generator) {
+      const int components = static_cast<int>(cone.get_pauli(qubit)) | static_cast<int>(pauli);
+      cone.set_pauli(qubit, static_cast<Pauli>(components));
+    }
+  }
+  return cone;
+}
+
 }  // namespace
+
+bool ShiftedStates::may_have_derivative(const PauliString& string, size_t rotation) const {
+  const PauliString& cone = light_cones[rotation];
+  for (size_t word = 0; word < cone.x.size(); ++word) {
+    if (((string.x[word] & cone.z[word]) | (string.z[word] & cone.x[word])) != 0) return true;
+  }
+  return false;
+}
 
 std::optional<std::vector<Rotation>> list_rotations(const Circuit& circuit) {
   std::vector<Rotation> rotations;
@@ -76,6 +102,7 @@ std::shared_ptr<const ShiftedStates> prepare_shifted_states(const ParametricPrep
   for (size_t index = 0; index < bound_rotations.size(); ++index) {
     if (preparation.rotations[index].parameter_terms.empty()) continue;
     shifted->parameter_terms.push_back(preparation.rotations[index].parameter_terms);
+    shifted->light_cones.push_back(compute_light_cone(std::span(bound_rotations).subspan(index), qubit_count));
     const double angle = bound_rotations[index].constant;
     for (const double shift : {std::numbers::pi / 2, -std::numbers::pi / 2}) {
       bound_rotations[index].constant = angle + shift;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "circuit/states/initial_state.h"
+#include "pauli/pauli_string.h"
 
 namespace paulimesh {
 
@@ -18,8 +19,14 @@ inline constexpr std::array kStateForms = {StateForm::kTables, StateForm::kCompa
 // The derivative of a value by the angle of a rotation is half the difference of its values with that angle shifted by
 // pi/2 and by -pi/2.
 struct ShiftedStates {
+  // Returns false only if `string` has equal values in the two shifted states of `rotation`.
+  [[nodiscard]] bool may_have_derivative(const PauliString& string, size_t rotation) const;
+
   std::vector<std::vector<ParameterTerm>> parameter_terms;  // Of each rotation that has any.
-  PreparedStates states;                                    // [rotation][0 for pi/2, 1 for -pi/2][initial state]
+  // For each of those: the union of the X bits and of the Z bits of all strings into which the later rotations can
+  // turn its generator.
+  std::vector<PauliString> light_cones;
+  PreparedStates states;  // [rotation][0 for pi/2, 1 for -pi/2][initial state]
 };
 
 // A unitary `prepare` whose parameters vary. Its gates are also the first layers of Job::circuit, for the points whose

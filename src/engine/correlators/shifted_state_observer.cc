@@ -24,47 +24,52 @@ void ShiftedStateObserver::record_pass(const ScalingPass& /*pass*/, std::span<co
 void ShiftedStateObserver::read_terms(const ScheduledStep& step, const TermSet& terms) {
   if (!step.ends_pass || step.is_backward || step.state_index != 0) return;
   const Program& program = context_.program;
-  const std::vector<double> values = evaluate_terms(*program.steps[step.program_step].basis, terms);
+  const std::vector<double> derivatives = evaluate_terms(*program.steps[step.program_step].basis, terms);
   const size_t state_count = program.initial_states.size();
   pending_derivatives_.assign(state_count, std::vector<double>(program.parameter_count));
   size_t first_index = 0;
   for (const std::vector<ParameterTerm>& parameter_terms : program.shifted_states->parameter_terms) {
     for (size_t state = 0; state < state_count; ++state) {
-      const double derivative = (values[first_index + state] - values[first_index + state_count + state]) / 2;
       for (const ParameterTerm& term : parameter_terms)
-        pending_derivatives_[state][term.parameter] += term.scale * derivative;
+        pending_derivatives_[state][term.parameter] += term.scale * derivatives[first_index + state];
     }
-    first_index += 2 * state_count;
+    first_index += state_count;
   }
 }
 
 std::vector<double> ShiftedStateObserver::evaluate_terms(const Basis& basis, const TermSet& terms) const {
+  const ShiftedStates& shifted = *context_.program.shifted_states;
   Program shifted_program;
-  shifted_program.prepared_states = context_.program.shifted_states->states;
-  const size_t state_count = shifted_program.prepared_states.size();
-  shifted_program.initial_states.assign(state_count, context_.program.initial_states.front());
+  shifted_program.prepared_states = shifted.states;
+  shifted_program.initial_states.assign(shifted.states.size(), context_.program.initial_states.front());
+  const size_t state_count = context_.program.initial_states.size();
   CorrelatorPass pass(context_, terms);
   const std::atomic<bool>* cancelled = context_.options.cancelled;
   const auto evaluator = make_charged_object<Evaluator>(pass.get_execution().budget, cancelled, basis, shifted_program,
                                                         context_.terms.orbits.get());
-  const std::vector<Buffer<WideFixedPoint>> thread_sums = pass.make_thread_sums(state_count);
+  const std::vector<Buffer<WideFixedPoint>> thread_sums = pass.make_thread_sums(shifted.states.size() / 2);
+  const auto add_derivatives = [&](const PauliString& string, double coefficient, WideFixedPoint* sums) {
+    for (size_t rotation = 0; rotation < shifted.light_cones.size(); ++rotation) {
+      if (!shifted.may_have_derivative(string, rotation)) continue;
+      for (size_t state = 0; state < state_count; ++state) {
+        const size_t index = 2 * rotation * state_count + state;
+        const double difference =
+            evaluator->get_expectation(string, index) - evaluator->get_expectation(string, index + state_count);
+        sums[rotation * state_count + state] += convert_to_wide_fixed_point(coefficient * difference / 2);
+      }
+    }
+  };
   pass.visit_terms([&](const CorrelatorPass::Term& term) {
-    // The identity has no derivative. A conserved term has no images, although the evaluator may have orbits.
-    const bool has_images = term.element_count == context_.program.symmetry.get_order();
+    // The identity has no derivative.
     if (term.modes.empty() || !evaluator->may_have_value(term.modes)) return;
     check_cancellation(cancelled);
     thread_local PauliString string;
-    thread_local std::vector<double> expectations;
-    expectations.assign(state_count, 0);
-    if (has_images) {
-      evaluator->add_image_expectations(term.modes, string, expectations);
-    } else {
-      basis.multiply_modes(term.modes, string);
-      evaluator->add_expectations(string, expectations);
-    }
     const double coefficient = term.coefficient / pass.count_stabilizers(term);
-    for (size_t state = 0; state < state_count; ++state)
-      thread_sums[term.thread_index][state] += convert_to_wide_fixed_point(coefficient * expectations[state]);
+    for (uint32_t element = 0; element < term.element_count; ++element) {
+      const SignedString image = pass.map_term(term, element);
+      basis.multiply_modes(image.modes, string);
+      add_derivatives(string, image.is_negative ? -coefficient : coefficient, thread_sums[term.thread_index].data());
+    }
   });
   std::vector<double> values = pass.sum_values(thread_sums);
   for (double& value : values) value /= pass.get_scale();

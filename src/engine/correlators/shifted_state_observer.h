@@ -18,7 +18,7 @@ class ShiftedStateObserver final : public StepObserver {
   void restore_state(const nlohmann::json& fields) override;
 
  private:
-  // Collective. Returns the value of `terms` in each shifted state.
+  // Collective. Returns the derivative of the value of `terms`, by rotation and then by initial state.
   [[nodiscard]] std::vector<double> evaluate_terms(const Basis& basis, const TermSet& terms) const;
 
   StepContext context_;
