@@ -34,7 +34,8 @@ follows it.
   Once a worker has used two thirds of its memory, the scheduler's shares apply again.
 - **Up to 16 workers search for labels.** A third of them use only symmetric cuts. A source counts only in the layers in which it is one.
 - **A period has one collective sum,** with the checks, the loads, the resources and the values.
-- In its first half, a run that may switch no longer waits for the pilot.
+- In its first half, a run that may switch no longer waits for the pilot. After a resize it stays on one worker until the switch, if each has 1 GiB free; the map for single gates
+  had taken 1.4 s there, and served five steps.
 
 ## Results
 

@@ -151,5 +151,27 @@ TEST_F(SliceMoveTest, LargeAndRepeatedMovesChangeNoBit) {
   run_and_compare_period();
 }
 
+TEST(LayerHandoverTest, ResizeShortlyBeforeTheSwitchPlansNoMapForSingleGates) {
+  Job job = make_hubbard_job({.size = 8, .step_count = 64}, 4e-5);
+  job.truncations[0].rule = CutoffRule::kLayers;
+  const auto program = std::make_shared<Program>(compile_program(job, {}));
+  program->min_layer_term_count = 30'000;
+  ThreadClusterOptions options;
+  options.engine.min_spread_term_count = 20'000;
+  ThreadCluster cluster(program, options);
+  ThreadCluster single_worker(program, {});
+  const auto advance_step = [&] {
+    cluster.advance_steps(1);
+    single_worker.advance_steps(1);
+  };
+  while (cluster.get_worker().get_progress().stored_term_count < options.engine.min_spread_term_count) advance_step();
+  cluster.add_workers(2);
+  EXPECT_THAT(cluster.get_worker().get_progress().worker_term_counts, testing::Contains(0).Times(2));
+
+  while (cluster.get_worker().get_result().rule_norm_changes.empty()) advance_step();
+  EXPECT_THAT(cluster.get_worker().get_progress().worker_term_counts, testing::Each(testing::Gt(0)));
+  EXPECT_EQ(cluster.get_worker().get_result(), single_worker.get_worker().get_result());
+}
+
 }  // namespace
 }  // namespace paulimesh::layers
