@@ -54,7 +54,7 @@ The column "Now" also has the scan's prefetches and the stage pipeline, which ar
 
 - **`prefetchw` for the values.** With four threads, the additions to the partners take 1.0 s, and with one thread 0.26 s, so they seem to wait for
   ownership of the lines. As the first prefetch it moved that time to the loads, and for the ghosts' values it cost 1.9 s more at 4e-6.
-- **Other batch sizes.** 64 entries are 15% slower than 256 to 1,024. 256 requests in the resolver equal 128.
+- **Other batch sizes.** The product takes 15% longer with 64 entries than with 1,024. 256 requests in the resolver equal 128.
 - **Keeping sources listed down to 85% of their threshold** builds 21% fewer entries, but has 45% more ghosts and 49% more cached bytes. At 35 ns for
   a ghost and 1,000 ns for a new one, that nearly cancels. A lookahead of 10 or 20 periods instead of 5 saves at most 2% of the built entries.
 - **Packing keys in 16-bit lanes, and summing four mask words at once,** gained 0.1 s each, so I removed them.
