@@ -12,14 +12,14 @@ bits of `"rule": "layers"`. That is arithmetic 9. All times here are processor s
 The references are state vectors in the sector of the particle numbers, from a solver that was written for this and is not in the repository.
 `"layers"` and `"gates"` ran with the real switch at 2^20 stored terms. A figure is the ratio of their RMS errors over all steps and 2 to 16 initial
 states, as a geometric mean over four cutoffs. The states are random occupations, and at half filling the Neel state too. Cutoffs are from 3e-6 to 1e-6 of
-the norm, and a problem ends at 0.8e7 to 2.5e7 stored terms, 3 to 20 steps after the switch. *Late* problems have cutoffs from 2.4e-5 to 6e-6, and run to
+the norm, and a problem ends at 0.8e7 to 2.5e7 stored terms, 2 to 28 steps after the switch. *Late* problems have cutoffs from 2.4e-5 to 6e-6, and run to
 time 2 or more. *Fine* ones have 5e-7 to 1e-7.
 
 | Within the default's angles | Step | Ratio |
 |---|---|---|
 | 3x4, U = 4: Z; the same; kinetic energy of a bond; density in Slater determinants | 0.025; 0.01; 0.025; 0.03 | 1.00; 1.02; 0.92; 1.00 |
 | 3x4: double occupancy, U = 2; staggered magnetization of all sites, U = 5 | 0.025; 0.03 | 1.02; 0.91 |
-| 3x4: U = -4 with flux, doped; U = 4 with t' and V | 0.025; 0.03 | 1.05; 1.00 |
+| 3x4, U = -4 with flux, doped | 0.025 | 1.05 |
 | 4x4, doped: flux and disorder; torus with t' | 0.03 | 1.05; 1.02 |
 | 2x6, U = 4 | 0.025; 0.03 | 1.02; 1.03 |
 | Chain of 12 sites: U = 4; 2; 6 | 0.025; 0.03; 0.03 | 1.01; 1.02; 1.03 |
@@ -36,7 +36,7 @@ No prefix of the steps of these problems exceeds 1.08, and their peak term count
 | Ring of 12; 4x4; 4x4 torus with t', second order | 0.05; 0.04; 0.06 | 0.94; 0.96; 0.98 |
 | Six problems on 3x4 sites, with U from 1 to 6, currents and correlations | 0.035 to 0.05 | 0.93 to 1.05 |
 | Three late problems on 3x4 sites | 0.04 to 0.05 | 0.94 to 1.05 |
-| 3x4: U = 8, second order; U = 12; potentials up to 4. Chain, U = 10 | 0.025 to 0.03 | 0.97; 0.87; 0.99. 1.05 |
+| 3x4: U = 8, second order; U = 12; potentials up to 4; t' and V. Chain, U = 10 | 0.025 to 0.03 | 0.97; 0.87; 0.99; 1.00. 1.05 |
 
 So the errors bound the hopping's angle. The excess arises in the steps after the switch, where the rule changes the norm by up to six times all that
 single gates have truncated. Late in a run, that factor is below 0.1.
