@@ -4,7 +4,7 @@
 median machine worked 28, and 35 s in `early evaluation`. The phase sent 15 GB. The reference took another 4 to 7 s. No bit of `points` may change.
 
 **Method.** Four of 32 virtual Zen 4 cores, at a load of 15 to 90; equal runs differed by up to 20%. Kernel times replay recorded strings of the
-12x12 quench against the reference of 1.6e8 terms, with both versions alternating in one process. **Nothing here was run on separate machines.**
+12x12 quench against the reference of 1.6e8 terms, with both versions alternating in one process. Only [one run](#on-16-machines) used separate machines.
 
 ## What is evaluated
 
@@ -89,6 +89,20 @@ thread does not matter there, and after the first cutoffs all levels were budget
 | `kBudgetTermsPerSquaredWorker` of 1.5e4 instead of 4e4: 4 and 9 members for 2.56e6 and 1e7 terms, instead of 1 and 5 | 10 s, if a member costs 1.2 s for each level, as the times of 4e7 and 1.6e8 terms suggest. On [64 machines](level-subgroups.md#on-64-machines) it cost 5 s, and then this loses. It needs a run on separate machines |
 
 None is built.
+
+## On 16 machines
+
+One run of 1.6e8 terms had the changes of the scheduling and of the kernel, and those of the engine and the transport too. Its machines were not those of the
+earlier run, so no row is the gain of one change.
+
+| Phase | Wall before | Now | Of the median machine before | Now |
+|---|---|---|---|---|
+| `evaluation` | 40.3 | 19.7 | 28.2 | 17.4 |
+| `early evaluation` | 35.0 | 19.3 | 35.5 | 18.0 |
+| `reference` | 3.8 | 2.6 | 3.7 | 2.5 |
+| All | 228 | 116 | 153 | 92 |
+
+Evaluations sent 12.4 instead of 14.8 GB. Those of windows 3 and 4 took about 5 and 9 s, and each later one 0.6 to 1.4 s.
 
 ## What stands in the way
 
