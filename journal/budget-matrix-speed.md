@@ -6,12 +6,12 @@ in threads they took about twice the processor time of one worker, and the entro
 **Method.** `budget_benchmark` without a correction, on the 12x12 quench with 4.2e6 terms, on 4 of 32 virtual Zen 5 cores at a load of 20
 to 100. The times of one binary varied 1.4-fold between runs, so the versions of a pair ran at once on the same cores. Each figure is
 one such pair. Bytes are exact for a map, but another sample gives another map, whose bytes differ by up to 7%. All digests were equal.
-**Nothing here was measured on separate machines.**
+Only the last section is of separate machines.
 
-## Why not fewer phases
+## The plan
 
-A step has 18 exchanges of products. At 5 ms each, that is 7 of 177 s, and early evaluation fills those waits, as it does those for a slow
-member. Evaluations then move to whoever is early. So what counts is processor time, bytes, and the waits that nothing can fill. Those
+A step has 18 exchanges of products. At 5 ms each, that is 7 of 177 s. I assumed that early evaluation fills those waits, and those for a slow
+member. Evaluations then move to whoever is early. So I went for processor time, bytes, and the waits that nothing can fill. Those
 were in `indexing`, `selection`, `ranking`, `map` and `moves`. Early evaluation now starts when the terms are selected, which covers the last
 wait of `ranking`, and the other two phases. Workers in threads cannot show that gain.
 
@@ -69,7 +69,7 @@ worker that sends the most terms sends, over the mean number of terms, where a n
 A worker gets one class for each 128 of its terms, so only large budgets have that many. Labels are usually searched once, in the first
 window, when even the largest budget has 2e6 terms. So the limit now follows the budget.
 
-**Why 11 GB moved.** Each window moved a tenth of the terms, with about 85 bytes each. Half of those moves only made up for the moves of an
+**Why 11 GB moved.** Each window moved a tenth of the terms, with an estimated 85 bytes each. A third of those moves only made up for the moves of an
 earlier bisection. A selection cannot place its terms itself, since the map depends on what it selects.
 
 On the other three models, with 6e5 terms, the crossing share changed by -1.5 to +0.2 points on 16 workers, and by -1.8 to +1.7 on 64.
@@ -100,3 +100,20 @@ at most a third of the lookups, since new terms and promoted leaves must still l
   images and computes its signs again. The profile of that is flat.
 - **The operands are near their entropy:** about 14 bits in the first order and 11 in the second, which are 88% of the products' bytes.
 - **The selection's waits stay empty,** since no term has its final index yet. Its busiest worker has 1.24 times the mean time.
+
+## On 16 machines
+
+One run with 1.6e8 terms, on other machines than the earlier 229 s, had most of these changes and those of the evaluation. It took 116 s, against 43.5 s
+for 1e7 terms on one machine. **The efficiency is 37%, and misses the target of 45%.**
+
+| Phase | Wall, s | Processor seconds over 8 cores | GB | GB before |
+|---|---|---|---|---|
+| Products | 29.9 | 16.4 | 39.3 | 43.3 |
+| Selection | 16.2 | 7.4 | 5.7 | 6.1 |
+| Linking | 13.1 | 11.1 | 16.1 | 17.0 |
+| Matrix | 3.9 | 2.8 | 2.1 | 9.1 |
+| Moves | 1.1 | 0.9 | 3.4 | 11.1 |
+
+**Wrong guess:** that evaluations fill the waits of the products. Transit and waiting are still 30% of that phase, presumably once a window's new terms are
+evaluated. So the next steps are to send a product's operands while its later blocks are still multiplied, and to let a selection's rounds
+run further ahead. Neither is built, and only separate machines can measure them.
