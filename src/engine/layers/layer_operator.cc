@@ -27,6 +27,7 @@ Totals LayerOperator::gather_totals(const Totals& totals, WorkerLoad load, std::
   load.has_spare_memory = context_.budget.get_free_bytes() > context_.budget.get_used_bytes() / 2 ? 1 : 0;
   load.needs_larger_index = get_slot_count() + new_slot_count_ >= context_.index.get_capacity() ? 1 : 0;
   load.moved_count = std::exchange(moved_count_, 0);
+  load.move_nanoseconds = std::exchange(move_nanoseconds_, 0);
   load.peak_memory_bytes = context_.budget.get_peak_bytes();
   auto fields = std::bit_cast<std::array<uint64_t, sizeof(Totals) / sizeof(uint64_t)>>(totals);
   loads_.resize(context_.workers.get_size());
@@ -106,10 +107,12 @@ bool LayerOperator::review_map(uint64_t remaining_period_count) {
 
 bool LayerOperator::shift_shares(std::span<const double> shares) {
   const Phase map_phase("map");
+  const auto start_time = std::chrono::steady_clock::now();
   matrix::TermMap map = planner_.plan_slice_move(shares, list_loads(loads_, &WorkerLoad::work));
   if (map == context_.map) return false;
   const Phase move_phase("move", get_slot_count());
   moved_count_ += move_slices(context_, stages_.value(), std::move(map), loads_);
+  move_nanoseconds_ = std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time).count();
   has_period_loads_ = false;
   has_complete_lists_ = false;
   return true;
@@ -159,7 +162,7 @@ PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_valu
                     value_sums);
   // The first period after a move lists many sources again, so its loads are not typical.
   has_period_loads_ = std::exchange(has_complete_lists_, true);
-  if (has_period_loads_) policy_.record_period(loads_);
+  has_period_loads_ ? policy_.record_period(loads_) : policy_.record_move(loads_);
 
   if (totals.stages.message_balance != 0)
     throw AccountingError(

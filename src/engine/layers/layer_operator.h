@@ -63,8 +63,9 @@ class LayerOperator {
   std::vector<WorkerLoad> loads_;
   ValueTotals totals_;  // Of all workers.
   std::vector<double> values_;
-  uint64_t moved_count_ = 0;     // Since the last gather_totals.
-  uint64_t new_slot_count_ = 0;  // Of the last period.
+  uint64_t moved_count_ = 0;       // Since the last gather_totals.
+  uint64_t move_nanoseconds_ = 0;  // The same.
+  uint64_t new_slot_count_ = 0;    // Of the last period.
   bool has_period_loads_ = false;
   bool has_complete_lists_ = false;  // Whether a period has run since the last move.
 };

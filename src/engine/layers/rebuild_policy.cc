@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "partition/shares.h"
 
@@ -68,7 +69,17 @@ void RebuildPolicy::record_period(std::span<const WorkerLoad> loads) {
   lost_work_ += sum_loads(loads_, &WorkerLoad::work) * std::max(imbalance_ - kAcceptedSliceImbalance, 0.0);
 }
 
-bool RebuildPolicy::is_slice_move_due(uint64_t remaining_period_count) const {
+void RebuildPolicy::record_move(std::span<const WorkerLoad> loads) {
+  // A move may also coincide with a pause.
+  constexpr double kMaxCostFactor = 6;
+  const auto nanoseconds =
+      static_cast<double>(std::ranges::max(loads, {}, &WorkerLoad::move_nanoseconds).move_nanoseconds);
+  if (nanoseconds == 0 || planned_move_nanoseconds_ == 0) return;
+  move_cost_factor_ =
+      std::midpoint(move_cost_factor_, std::clamp(nanoseconds / planned_move_nanoseconds_, 1.0, kMaxCostFactor));
+}
+
+double RebuildPolicy::estimate_move_work() const {
   // Each worker samples its terms and takes part in a few collective operations.
   constexpr double kPlanWork = 2e7;
   // In periods: the passes over all terms and lists, and the transfer and new listing of all terms.
@@ -80,14 +91,20 @@ bool RebuildPolicy::is_slice_move_due(uint64_t remaining_period_count) const {
   double surplus_work = 0;
   for (size_t rank = 0; rank < shares.size(); ++rank)
     surplus_work += std::max(static_cast<double>(loads_[rank].work) - shares[rank] * work, 0.0);
-  const double move_work =
-      kPlanWork * static_cast<double>(loads_.size()) + kPassCost * work + kTransferCost * surplus_work;
+  return kPlanWork * static_cast<double>(loads_.size()) + kPassCost * work + kTransferCost * surplus_work;
+}
+
+bool RebuildPolicy::is_slice_move_due(uint64_t remaining_period_count) const {
+  const double work = sum_loads(loads_, &WorkerLoad::work);
+  const double move_work = move_cost_factor_ * estimate_move_work();
   // A new map gains about half of the present excess until it has drifted as far.
   return lost_work_ > move_work / 2 &&
          work * (imbalance_ - kAcceptedSliceImbalance) / 2 * static_cast<double>(remaining_period_count) > move_work;
 }
 
 std::vector<double> RebuildPolicy::start_slice_move() {
+  planned_move_nanoseconds_ = estimate_move_work() / (sum_loads(loads_, &WorkerLoad::work) + 1) *
+                              sum_loads(loads_, &WorkerLoad::busy_nanoseconds) / static_cast<double>(loads_.size());
   lost_work_ = 0;
   return planned_shares_ = compute_target_shares();
 }

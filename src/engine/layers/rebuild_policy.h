@@ -19,6 +19,7 @@ struct WorkerLoad {
   uint64_t needs_larger_index = 0;  // For the next period.
   uint64_t sent_bytes = 0;          // Without those of moves.
   uint64_t moved_count = 0;         // Of the terms that it has sent.
+  uint64_t move_nanoseconds = 0;    // Of a move of slices before the period, with its plan.
   uint64_t peak_memory_bytes = 0;
 };
 
@@ -35,6 +36,8 @@ class RebuildPolicy {
   explicit RebuildPolicy(std::span<const double> base_shares = {});
 
   void record_period(std::span<const WorkerLoad> loads);
+  // `loads` are those of the period after a move. A slow network makes later moves of slices less frequent.
+  void record_move(std::span<const WorkerLoad> loads);
   // The next two require a recorded period.
   [[nodiscard]] bool is_slice_move_due(uint64_t remaining_period_count) const;
   // If the map `has_slices`, uneven work alone is no reason.
@@ -51,6 +54,8 @@ class RebuildPolicy {
  private:
   [[nodiscard]] std::vector<double> compute_target_shares() const;
   [[nodiscard]] bool lacks_memory() const;
+  // Returns the modelled work of a move of slices after the last recorded period.
+  [[nodiscard]] double estimate_move_work() const;
 
   std::vector<double> base_shares_;
   std::vector<WorkerLoad> loads_;
@@ -61,6 +66,8 @@ class RebuildPolicy {
   double growth_ = 1;               // Of the term count in the last period.
   double imbalance_ = 0;  // The largest relative excess of a worker's work over its target share, in the last period.
   double lost_work_ = 0;  // What the workers have spent on waiting for the most loaded one since the last move.
+  double planned_move_nanoseconds_ = 0;  // The modelled time of the last move of slices.
+  double move_cost_factor_ = 1;          // The measured time of recent moves of slices over their modelled one.
 };
 
 }  // namespace paulimesh::layers

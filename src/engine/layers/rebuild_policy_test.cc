@@ -65,6 +65,22 @@ TEST(RebuildPolicyTest, FastWorkerReturnsItsSurplusWhenItsMemoryBecomesScarce) {
   EXPECT_FALSE(policy.is_slice_move_due(40));
 }
 
+TEST(RebuildPolicyTest, SlowMovePreventsOneShortlyBeforeTheEnd) {
+  for (const bool is_move_slow : {false, true}) {
+    RebuildPolicy policy(std::array{1.0, 1.0});
+    std::array<WorkerLoad, 2> loads;
+    loads[0] = {.work = 1'200'000'000, .busy_nanoseconds = 1'200'000'000, .has_spare_memory = 1};
+    loads[1] = {.work = 800'000'000, .busy_nanoseconds = 800'000'000, .has_spare_memory = 1};
+    policy.record_period(loads);
+    policy.start_slice_move();
+    loads[1].move_nanoseconds = is_move_slow ? 4'000'000'000 : 400'000'000;
+    policy.record_move(loads);
+    for (int period = 0; period < 20; ++period) policy.record_period(loads);
+    EXPECT_EQ(policy.is_slice_move_due(12), !is_move_slow);
+    EXPECT_TRUE(policy.is_slice_move_due(50));
+  }
+}
+
 TEST(RebuildPolicyTest, SlicesMoveOnceThatPays) {
   EXPECT_EQ(count_periods_until_move(0.3, 40), 2);
   EXPECT_EQ(count_periods_until_move(0.08, 40), 5);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -149,10 +150,14 @@ class SlotStore {
 // Calls `visit_block(first_slot, thread_index)` in parallel for the blocks [begin, end) of a store.
 template <typename Visitor>
 void visit_blocks(const matrix::MatrixContext& context, uint32_t begin, uint32_t end, const Visitor& visit_block) {
-  constexpr size_t kMinRangeSize = 16;
-  context.pool.run_ranges(end - begin, kMinRangeSize, [&](size_t first, size_t last, uint32_t thread_index) {
+  constexpr size_t kTaskBlockCount = 32;
+  // The newest blocks cost a sweep the most, so they start first.
+  const size_t task_count = (end - begin + kTaskBlockCount - 1) / kTaskBlockCount;
+  context.pool.run_tasks(task_count, [&](size_t task, uint32_t thread_index) {
+    check_cancellation(context.pool.get_cancellation_flag());
+    const size_t first_block = begin + (task_count - 1 - task) * kTaskBlockCount;
     matrix::run_vectorized(context.instruction_set, [&] {
-      for (size_t block = begin + first; block < begin + last; ++block)
+      for (size_t block = first_block; block < std::min<size_t>(first_block + kTaskBlockCount, end); ++block)
         visit_block(static_cast<Slot>(block * kBlockSize), thread_index);
     });
   });
