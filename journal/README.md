@@ -91,6 +91,13 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Stragglers](stragglers.md)
 - [Small levels on few workers](level-subgroups.md)
 - [The main job on 16 machines: 0.7.0 against 0.8.0](speed-0.8.md)
+- [Less processor time and fewer bytes for a spread term budget](budget-matrix-speed.md)
+- [The layer rule as a default](default-rule.md)
+- [Work stealing for evaluations, and the limits of their kernel](evaluation-stealing.md)
+- [The kernel of the layer rule](layer-kernel.md)
+- [Taking page faults in advance](page-reserve.md)
+- [Balance of the layer rule: moves of slices](slice-moves.md)
+- [What a spread run loses outside its engine](transport-latency.md)
 
 ### Scheduling and memory
 
@@ -727,3 +734,5 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1320](bug-1320-save-drops-replacement-of-lost-layer.md): a save was discarded for a checkpoint of the same step that had lost its files
 - [1321](bug-1321-save-confirms-abandoned-checkpoint.md): `save` succeeded for an abandoned checkpoint
 - [1322](bug-1322-machine-starts-from-outdated-sibling-copy.md): a machine started from a directory that lacked the writes of a second copy
+- [1340](bug-1340-gradient-of-preparation-is-slow.md): the gradient of a `prepare` with many parameters takes 40 times as long as in 0.7.0
+- [1341](bug-1341-import-into-old-backup-lacks-files.md): an old backup imports later records without their files
