@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <mutex>
+#include <utility>
 
 #include "base/address_space.h"
 #include "base/memory_budget.h"
@@ -41,6 +42,7 @@ struct ResidentLimit {
   std::atomic<uint64_t> extension_bytes = 0;
   std::atomic<uint64_t> unchecked_bytes = 0;
   std::mutex trim_mutex;  // Of the threads that find the limit exceeded at the same time, only one trims.
+  std::list<ResidentEvictor::Callback> evictors;  // Guarded by `trim_mutex`, under which nothing may be allocated.
 };
 
 ResidentLimit& get_resident_limit() {
@@ -92,6 +94,20 @@ uint64_t get_resident_limit_bytes() { return get_resident_limit().limit_bytes; }
 
 void set_resident_limit_extension(uint64_t byte_count) { get_resident_limit().extension_bytes = byte_count; }
 
+ResidentEvictor::ResidentEvictor(Callback evict_bytes) {
+  std::list<Callback> node;
+  position_ = node.insert(node.end(), std::move(evict_bytes));
+  ResidentLimit& limit = get_resident_limit();
+  const std::scoped_lock lock(limit.trim_mutex);
+  limit.evictors.splice(limit.evictors.end(), node);
+}
+
+ResidentEvictor::~ResidentEvictor() {
+  ResidentLimit& limit = get_resident_limit();
+  const std::scoped_lock lock(limit.trim_mutex);
+  limit.evictors.erase(position_);
+}
+
 bool check_resident_memory(uint64_t byte_count) {
   ResidentLimit& limit = get_resident_limit();
   if (limit.limit_bytes == 0 || limit.unchecked_bytes.fetch_add(byte_count) + byte_count < kCheckIntervalBytes)
@@ -105,8 +121,16 @@ bool check_resident_memory(uint64_t byte_count) {
   PageReserve::close_current();
   if (read_resident_bytes() + byte_count <= limit_bytes) return true;
   PagePool::close_all();
-  malloc_trim(0);
-  const uint64_t required_bytes = read_resident_bytes() + byte_count;
+  uint64_t required_bytes = 0;
+  const auto evict_excess = [&](const ResidentEvictor::Callback& evict_bytes) {
+    return evict_bytes(required_bytes - limit_bytes + limit_bytes / kHeadroomDivisor);
+  };
+  // A freed block may share its pages with others, so one eviction may be insufficient.
+  while (true) {
+    malloc_trim(0);
+    required_bytes = read_resident_bytes() + byte_count;
+    if (required_bytes <= limit_bytes || std::ranges::none_of(limit.evictors, evict_excess)) break;
+  }
   lock.unlock();
   if (required_bytes <= limit_bytes) return limit_bytes - required_bytes > limit_bytes / kHeadroomDivisor;
   if (margin_flag != nullptr && *margin_flag && required_bytes <= limit_bytes + limit_bytes / kMarginDivisor)

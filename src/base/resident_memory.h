@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <list>
 
 namespace paulimesh {
 
@@ -23,9 +25,26 @@ void set_resident_limit_extension(uint64_t byte_count);
 void set_resident_margin_flag(const std::atomic<bool>* may_use_margin);
 const std::atomic<bool>* get_resident_margin_flag();
 
+// While an instance exists, check_resident_memory evicts a cache instead of failing. So the cache also yields to the
+// allocations that no budget counts, such as those of a save.
+class ResidentEvictor {
+ public:
+  // Tries to free at least `byte_count` bytes, and returns whether it has freed any. Any thread may call it from
+  // operator new, so it must neither allocate nor lock a mutex.
+  using Callback = std::function<bool(uint64_t byte_count)>;
+
+  explicit ResidentEvictor(Callback evict_bytes);
+  ResidentEvictor(const ResidentEvictor&) = delete;
+  ResidentEvictor& operator=(const ResidentEvictor&) = delete;
+  ~ResidentEvictor();
+
+ private:
+  std::list<Callback>::iterator position_;
+};
+
 // Throws LimitExceeded if the process cannot touch `byte_count` more bytes, even after the allocator, the PageReserve
-// and all PagePools have returned their free pages. It reads the resident size once per MiB that is passed to it.
-// Thread-safe.
+// and all PagePools have returned their free pages, and all ResidentEvictors their caches. It reads the resident size
+// once per MiB that is passed to it. Thread-safe.
 // Returns false if so little is free after trimming the heap that another trim, which interrupts all threads, is near.
 bool check_resident_memory(uint64_t byte_count);
 

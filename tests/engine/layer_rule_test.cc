@@ -4,9 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstdlib>
 #include <random>
 
 #include "accuracy/saved_frame.h"
+#include "base/resident_memory.h"
 #include "engine/layers/layer_operator.h"
 #include "engine/layers/layer_propagation.h"
 #include "engine/matrix/term_chunks.h"
@@ -252,6 +254,33 @@ TEST(LayerRuleTest, EvictedEntriesChangeNoBit) {
   EXPECT_GT(evicted_bytes, 0);
   EXPECT_EQ(propagation->get_result(), run_program(program));
 }
+
+// A sanitized process has no resident limit.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// Exits with 0 if a failed check of the resident limit has evicted all entries, and the run continues without them.
+[[noreturn]] void exit_after_resident_check() {
+  const auto program = compile_for_layers(make_disordered_job(2, 7), 2e-5);
+  MemoryBudget budget;
+  const auto propagation = create_propagation(program, {}, budget);
+  propagation->load_observable();
+  while (propagation->get_result().rule_norm_changes.empty()) propagation->advance_step();
+  const uint64_t cache_bytes = budget.get_cache_bytes();
+  limit_resident_memory(1, 1);
+  try {
+    check_resident_memory(1 << 20);
+  } catch (const LimitExceeded&) {
+    set_resident_limit_extension(uint64_t{1} << 40);
+  }
+  const bool has_evicted = cache_bytes > 0 && budget.get_cache_bytes() == 0;
+  while (!propagation->is_finished()) propagation->advance_step();
+  std::_Exit(has_evicted && propagation->get_result() == run_program(program) ? 0 : 1);
+}
+
+TEST(LayerRuleDeathTest, EntriesYieldToAllocationsThatNoBudgetCounts) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_after_resident_check(), ::testing::ExitedWithCode(0), "");
+}
+#endif
 
 TEST(LayerRuleTest, ExhaustedMemoryRefusesAPeriodWhoseCheckpointContinues) {
   const auto program = compile_for_layers(list_layer_jobs()[0], 3e-5);

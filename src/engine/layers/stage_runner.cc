@@ -27,6 +27,7 @@ StageRunner::StageRunner(LayerContext& context)
   }
   while (lists_.size() < stages_.size() * kTaskCount) lists_.emplace_back(context.budget);
   cache_budget_.set_evictor([this](uint64_t byte_count) { return evict_entries(byte_count); });
+  resident_evictor_.emplace([this](uint64_t byte_count) { return evict_entries(byte_count); });
 }
 
 StageRunner::~StageRunner() { cache_budget_.set_evictor(nullptr); }

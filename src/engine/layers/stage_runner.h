@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/resident_memory.h"
 #include "engine/layers/export_list.h"
 #include "engine/layers/ghost_processor.h"
 #include "engine/layers/task_exchange.h"
@@ -101,6 +102,7 @@ class StageRunner {
   std::vector<std::vector<bool>> group_peers_;  // [group][rank]
   std::deque<TaskLists> lists_;
   std::vector<std::unique_ptr<ThreadState>> threads_;
+  std::optional<ResidentEvictor> resident_evictor_;  // Last, since it uses `lists_`.
 };
 
 }  // namespace paulimesh::layers
