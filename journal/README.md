@@ -736,3 +736,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1322](bug-1322-machine-starts-from-outdated-sibling-copy.md): a machine started from a directory that lacked the writes of a second copy
 - [1340](bug-1340-gradient-of-preparation-is-slow.md): the gradient of a `prepare` with many parameters takes 40 times as long as in 0.7.0
 - [1341](bug-1341-import-into-old-backup-lacks-files.md): an old backup imports later records without their files
+- [1310](bug-1310-capacity-changes-default-rule.md): `partition_capacity` changed the points of a job with the default rule

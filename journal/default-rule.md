@@ -81,6 +81,5 @@ Two threads, with the kernel of 0.7.0 and L2 prefetches, and in parentheses with
 
 ## What differs now
 
-`partition_capacity`, lists of cutoffs and `accuracy` keep single gates, so their points can differ from those of a plain job with the same cutoff. For the capacity, that
-was [bug 900](audit-layers.md#finds). It needs a check of each partition before a period's sweep, which the layer rule lacks. `resume` cannot mix the rules, since a job that gains
-a capacity is recomputed. Pilots keep single gates: `estimate` gave 7.2 GB and 9.1e8 terms for `hubbard` at 2.3e-6, which takes 5.9 GB and has 1.08e9.
+Lists of cutoffs and `accuracy` keep single gates, so their points can differ from those of a plain job with the same cutoff. So did `partition_capacity` at first, which was
+[bug 1310](bug-1310-capacity-changes-default-rule.md). Pilots keep single gates: `estimate` gave 7.2 GB and 9.1e8 terms for `hubbard` at 2.3e-6, which takes 5.9 GB and has 1.08e9.

@@ -26,8 +26,7 @@ std::unique_ptr<Propagation> assemble_propagation(std::shared_ptr<const Program>
   }
   if (program->truncation.max_term_count)
     return std::make_unique<BudgetPropagation>(std::move(program), options, budget);
-  // A partition capacity refers to the partitions of orbit rounds.
-  if (!options.partition_capacity && layers::may_use_layers(*program))
+  if (layers::may_use_layers(*program))
     return std::make_unique<SwitchingPropagation>(std::move(program), options, budget);
   StepExtensions extensions;
   extensions.observer_factories.emplace_back([](const StepContext& context) -> std::unique_ptr<StepObserver> {

@@ -65,6 +65,20 @@ def test_default_job_continues_under_the_layer_rule_after_an_extension(shared_cl
     assert points == compute_reference(make_layer_quench(31, truncation={"cutoff": 9e-7}))["points"]
 
 
+def test_resumed_refusal_has_the_points_of_a_job_without_a_capacity(shared_cluster):
+    unlimited_job = make_layer_quench(32, truncation={"cutoff": 9e-7})
+    expected = compute_reference(unlimited_job)
+    capacity = expected["statistics"]["peak_term_count"] - 1
+    job = distribute_job(unlimited_job | {"resources": {"partitions": 1, "partition_capacity": capacity}}, 2)
+    job_id = shared_cluster.submit_job(job)
+    refusal, local_refusal = shared_cluster.wait_for_result(job_id, exit_code=3), compute_reference(job)
+    assert (refusal["points"], refusal["error"]) == (local_refusal["points"], local_refusal["error"])
+    assert refusal["error"]["required_count"] == capacity + 1
+    assert "rule_norm_change" in refusal["points"][0]["steps"][-1]
+    shared_cluster.run_command("resume", job_id, "--partition-capacity", capacity + 1)
+    assert shared_cluster.wait_for_result(job_id)["points"] == expected["points"]
+
+
 def test_unknown_rule_is_refused():
     process = run_binary("run", "-", input_text=json.dumps(make_layer_quench(1, "matrix")), exit_code=2)
     assert "truncation.rule: " in process.stderr
@@ -77,7 +91,6 @@ def test_unknown_rule_is_refused():
         ({"truncation": {"cutoff": [1e-3, 1e-4], "rule": "Layers"}}, "a list of cutoffs"),
         ({"truncation": {"cutoff": 1e-3, "branch_cutoff": 0, "rule": "layers"}}, "truncation.branch_cutoff"),
         ({"truncation": {"cutoff": 1e-3, "max_weight": 9, "rule": "layers"}}, "a weight limit"),
-        ({"resources": {"partition_capacity": 1000}}, "resources.partition_capacity"),
     ],
 )
 def test_conflicting_field_is_refused(fields, name):

@@ -300,6 +300,40 @@ TEST(LayerRuleTest, ExhaustedMemoryRefusesAPeriodWhoseCheckpointContinues) {
   EXPECT_EQ(ThreadCluster(program, {}, &saved).finish_run(), run_program(program));
 }
 
+TEST(LayerRuleTest, PartitionCapacityChangesNoBitAndRefusesThePeak) {
+  const auto program = compile_for_layers(list_layer_jobs()[0], 1e-4, 50);
+  ThreadCluster unlimited_cluster(program, {});
+  const RunResult expected = unlimited_cluster.finish_run();
+  const uint64_t peak_count = unlimited_cluster.get_worker().get_statistics().peak_term_count;
+  ASSERT_EQ(expected.rule_norm_changes.size(), expected.steps.size());
+  const auto make_options = [](uint32_t worker_count, uint32_t partition_count, uint64_t capacity) {
+    ThreadClusterOptions options = make_cluster_options(worker_count, 2);
+    options.engine.partition_count = partition_count;
+    options.engine.partition_capacity = capacity;
+    return options;
+  };
+  const auto find_refusal = [&](const ThreadClusterOptions& options) -> std::optional<CapacityError> {
+    try {
+      EXPECT_EQ(run_program(program, options), expected);
+    } catch (const CapacityExceeded& refusal) {
+      return refusal.error;
+    }
+    return std::nullopt;
+  };
+  EXPECT_FALSE(find_refusal(make_options(1, 1, peak_count)));
+  EXPECT_FALSE(find_refusal(make_options(3, 8, peak_count / 4)));
+  EXPECT_EQ(find_refusal(make_options(1, 1, peak_count - 1)).value().required_count, peak_count);
+
+  const CapacityError error = find_refusal(make_options(1, 8, peak_count / 10)).value();
+  EXPECT_EQ(error.kind, CapacityKind::kPartitionCapacity);
+  EXPECT_EQ(find_refusal(make_options(3, 8, peak_count / 10)).value().message, error.message);
+  ThreadCluster cluster(program, make_options(2, 8, peak_count / 10));
+  while (cluster.get_worker().get_progress().step_index < error.step_index) cluster.advance_steps(1);
+  const SavedOperator saved = cluster.save_operator();
+  EXPECT_TRUE(LayerPropagation::is_own_state(saved.state));
+  EXPECT_EQ(ThreadCluster(program, make_options(3, 8, peak_count), &saved).finish_run(), expected);
+}
+
 TEST(LayerRuleTest, AlteredValueFailsTheCheck) {
   const auto program = compile_for_layers(list_layer_jobs()[0], 1e-4);
   const layers::LayerPlan plan = layers::plan_layers(*program).value();
@@ -338,6 +372,9 @@ TEST(LayerRuleTest, AmplifiedOperatorReturnsToTheRuleOfSingleGates) {
   const RunResult result = cluster.finish_run();
   EXPECT_EQ(ThreadCluster(program, {}, &saved_before).finish_run(), result);
   EXPECT_EQ(ThreadCluster(program, make_cluster_options(3), &saved_after).finish_run(), result);
+  ThreadClusterOptions capacity_options;
+  capacity_options.engine.partition_capacity = INT64_MAX;
+  EXPECT_EQ(ThreadCluster(program, capacity_options, &saved_before).finish_run(), result);
   ThreadCluster gate_cluster(compile_for_layers(job, 1e-5, UINT64_MAX), {});
   const RunResult expected = gate_cluster.finish_run();
   PauliSum differences = gate_cluster.collect_terms();

@@ -42,12 +42,10 @@ void check_term_budget(const JsonField& root, const Job& job) {
 // Returns the name of a setting that conflicts with the layer rule. Noise is checked separately.
 std::optional<std::string_view> find_layer_rule_conflict(const Job& job) {
   const Truncation& truncation = job.truncations.front();
-  for (const auto& [has_conflict, name] :
-       {std::pair{job.truncations.size() > 1, "a list of cutoffs"},
-        {truncation.branch_cutoff != truncation.cutoff, "truncation.branch_cutoff"},
-        {truncation.limits.has_limit(), "a weight limit"},
-        {job.gradient, "\"gradient\""},
-        {job.resources.partition_capacity.has_value(), "resources.partition_capacity"}}) {
+  for (const auto& [has_conflict, name] : {std::pair{job.truncations.size() > 1, "a list of cutoffs"},
+                                           {truncation.branch_cutoff != truncation.cutoff, "truncation.branch_cutoff"},
+                                           {truncation.limits.has_limit(), "a weight limit"},
+                                           {job.gradient, "\"gradient\""}}) {
     if (has_conflict) return name;
   }
   return std::nullopt;

@@ -60,12 +60,13 @@ TEST(JobReaderTest, BranchCutoffDefaultsToCutoff) {
 TEST(JobReaderTest, OmittedRuleIsAutomaticUnlessASettingConflicts) {
   const auto read_rule = [](std::string_view patch) { return parse_patched_job(patch).truncations.back().rule; };
   EXPECT_EQ(read_rule(R"({"truncation": {"cutoff": 1e-6}})"), CutoffRule::kAutomatic);
+  EXPECT_EQ(read_rule(R"({"resources": {"partition_capacity": 9}})"), CutoffRule::kAutomatic);
   EXPECT_EQ(read_rule(R"({"truncation": {"cutoff": [1e-6], "branch_cutoff": 1e-6}})"), CutoffRule::kAutomatic);
   EXPECT_EQ(read_rule(R"({"truncation": {"cutoff": 1e-6, "rule": "layers"}})"), CutoffRule::kLayers);
   for (const char* patch :
        {R"({"truncation": {"cutoff": 1e-6, "rule": "gates"}})", R"({"truncation": {"cutoff": [1e-5, 1e-6]}})",
         R"({"truncation": {"cutoff": 1e-6, "branch_cutoff": 0}})", R"({"truncation": {"max_weight": 2}})",
-        R"({"truncation": null, "accuracy": {"tolerance": 1e-3}})", R"({"resources": {"partition_capacity": 9}})",
+        R"({"truncation": null, "accuracy": {"tolerance": 1e-3}})",
         R"({"circuit": {"layers": [[{"pauli": "X0", "parameter": "a"}]]}, "parameters": [{"a": 1}], "gradient": true})",
         R"({"circuit": {"layers": [[{"noise": "depolarizing", "qubits": [0], "probability": 0.1}]]}})"}) {
     EXPECT_EQ(read_rule(patch), CutoffRule::kGates) << patch;

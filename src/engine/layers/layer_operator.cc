@@ -128,7 +128,8 @@ void LayerOperator::reserve_growth() {
     stages_.value().reserve_index(std::max(expected_count, capacity));
 }
 
-PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_values) {
+PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_values,
+                                       const std::function<void()>& check_growth) {
   // A smaller part of a stage would take less time than its messages.
   constexpr uint64_t kMinWaveTermCount = 1 << 22;
   constexpr uint64_t kMaxWaveCount = 4;
@@ -145,6 +146,7 @@ PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_valu
   const auto start_time = std::chrono::steady_clock::now();
   PeriodTotals own_totals;
   own_totals.stages = stages_.value().run_period(std::bit_floor(wave_count));
+  if (check_growth) check_growth();
   own_totals.sweep = sweeper_.value().sweep_terms(period_index);
   const std::vector<WideFixedPoint> value_sums =
       computes_values ? sweeper_.value().sum_values() : std::vector<WideFixedPoint>();

@@ -35,7 +35,9 @@ class LayerOperator {
   // Moves terms among the workers if that pays. Returns whether it has.
   bool review_map(uint64_t remaining_period_count);
   // Throws AccountingError if a contribution of any worker is missing, repeated or altered.
-  PeriodTotals run_period(uint64_t period_index, bool computes_values = false);
+  // `check_growth` is called before the sweep, when the operator is largest.
+  PeriodTotals run_period(uint64_t period_index, bool computes_values = false,
+                          const std::function<void()>& check_growth = {});
   // After a period that has computed them: the value of all workers' terms in each state, in their unit.
   [[nodiscard]] const std::vector<double>& get_values() const { return values_; }
   // Collective, after a period. Moves slices so that the work follows `shares`, and returns whether any has moved.

@@ -33,9 +33,11 @@
 #include "base/charged_allocation.h"
 #include "base/heap_meter.h"
 #include "engine/layers/layer_operator.h"
+#include "engine/layers/partition_counts.h"
 #include "engine/layers/term_transfer.h"
 #include "engine/matrix/chunk_streams.h"
 #include "engine/records/step_records.h"
+#include "engine/state/partition_refusal.h"
 #include "engine/state/result_codec.h"
 
 namespace paulimesh {
@@ -79,6 +81,8 @@ LayerPropagation::LayerPropagation(std::shared_ptr<const Program> program, layer
                                    const EngineOptions& options, MemoryBudget& budget)
     : program_(std::move(program)),
       operator_scale_(choose_scales(*program_).operator_scale),
+      partition_count_(options.partition_count),
+      partition_capacity_(options.partition_capacity),
       thread_count_(options.thread_count),
       engine_(std::make_unique<Engine>(*program_, std::move(plan), options, budget)) {
   progress_.step_count = program_->steps.size();
@@ -209,6 +213,17 @@ void LayerPropagation::update_progress() {
   progress_.cache_bytes = engine_->terms.get_cache_bytes();
 }
 
+std::function<void()> LayerPropagation::prepare_capacity_check() const {
+  if (!partition_capacity_) return {};
+  return [this, capacity = *partition_capacity_,
+          term_counts = layers::count_partition_terms(engine_->context, partition_count_)] {
+    const std::vector<uint64_t> counts = layers::count_partition_terms(engine_->context, partition_count_);
+    if (std::ranges::max(counts) > capacity)
+      throw CapacityExceeded(
+          make_partition_refusal(progress_.step_index, progress_.layer, term_counts, counts, capacity));
+  };
+}
+
 void LayerPropagation::run_period() {
   const layers::LayerPlan& plan = engine_->plan;
   const auto move_start_time = std::chrono::steady_clock::now();
@@ -216,7 +231,8 @@ void LayerPropagation::run_period() {
   progress_.move_seconds = has_moved ? get_seconds_since(move_start_time) : 0;
 
   const GrowthStep& last_step = program_->steps[run_.step_index + plan.step_count - 1];
-  const auto [stages, sweep] = engine_->terms.run_period(run_.step_index / plan.step_count, last_step.ends_repetition);
+  const auto [stages, sweep] =
+      engine_->terms.run_period(run_.step_index / plan.step_count, last_step.ends_repetition, prepare_capacity_check());
   record_resources();
 
   // The cosines take the squares of all branches, and the stages return those of the applied ones.

@@ -61,12 +61,16 @@ class LayerPropagation final : public Propagation {
   [[nodiscard]] WideFixedPoint scale_norm(uint64_t norm) const;
   void apply_thread_count();
   void run_period();
+  // Collective, before a period. Returns the check of its growth, which is empty without a partition capacity.
+  [[nodiscard]] std::function<void()> prepare_capacity_check() const;
   // Adds the traffic and the memory that the workers have reported in their last loads.
   void record_resources();
   void update_progress();
 
   std::shared_ptr<const Program> program_;
   const double operator_scale_;
+  const uint32_t partition_count_;
+  const std::optional<uint64_t> partition_capacity_;
   std::atomic<uint32_t> thread_count_;
   RunState run_;
   // The part of NormBalance::skipped_norm by which the rule itself has changed the squared norm.

@@ -11,6 +11,7 @@
 #include "engine/orbit_rounds/orbit_round_runner.h"
 #include "engine/orbits/string_mapper.h"
 #include "engine/rounds/probes.h"
+#include "engine/state/partition_refusal.h"
 #include "engine/steps/operator_io.h"
 #include "engine/streaming/single_round_executor.h"
 #include "engine/transforms/transforms.h"
@@ -340,20 +341,9 @@ std::vector<uint64_t> StepRunner::count_partition_terms() {
 // No term is removed inside a scaling span, so the counts before its scaling pass are the largest.
 void StepRunner::check_partition_capacity() {
   const std::vector<uint64_t> counts = count_partition_terms();
-  const auto partition = static_cast<uint32_t>(std::max_element(counts.begin(), counts.end()) - counts.begin());
   const uint64_t capacity = *options_.partition_capacity;
-  if (counts[partition] > (refusal_ ? refusal_->required_count : capacity)) {
-    refusal_ = {
-        CapacityKind::kPartitionCapacity,
-        fmt::format("the step after layer {} would grow partition {} from {} to {} terms, and partition_capacity is {}",
-                    progress_.layer, partition, partition_counts_[partition], counts[partition], capacity),
-        run_.step_index,
-        progress_.layer,
-        partition,
-        partition_counts_[partition],
-        counts[partition],
-        capacity};
-  }
+  if (std::ranges::max(counts) > (refusal_ ? refusal_->required_count : capacity))
+    refusal_ = make_partition_refusal(run_.step_index, progress_.layer, partition_counts_, counts, capacity);
   if (refusal_ && std::reduce(counts.begin(), counts.end()) > kMaxRefusedTermCount) throw CapacityExceeded(*refusal_);
 }
 
