@@ -43,19 +43,19 @@ One worker at a time was stopped for 10 of each 25 ms, to provoke slice moves an
 
 ## The default rule
 
-Ten jobs without `rule` had a connected correlation, `prepare`, a Fermi sea and singlets, a Gibbs state, a sweep, time
+Nine jobs without `rule` had a connected correlation, `prepare`, a Fermi sea and singlets, a Gibbs state, a sweep, time
 dependence, a map or a lattice mean. Each had the same `points` on three workers as under `run`.
 
 - Four switched. Three of them equal 0.7.0 with `"layers"`. The fourth is a sweep whose point at U = 7 is beyond the
   default's limits, so it was not compared bit by bit.
 - Their values differ from those of single gates by 4e-5 to 7e-4. For the largest difference, both rules are up to 2e-3
   from the estimates of a term budget.
-- The other six equal 0.7.0 with single gates. One of them keeps single gates only because of its `prepare`, although
+- The other five equal 0.7.0 with single gates. One of them keeps single gates only because of its `prepare`, although
   `"layers"` switches there. The likely cause, not confirmed: its interaction keeps rotations about single Z, whose angle
   of 0.06 exceeds the default's limit for quadratic generators.
 
 The export of a 12x12 quench within the default's limits (2.2e6 stored terms, 4 workers) had the reported 32,285,078
-terms, norm and value. The test did not record whether that run had switched.
+terms, norm and value. Its last three steps had the layer rule.
 
 ## Earlier harnesses
 
