@@ -90,7 +90,6 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Moving the terms of a large operator](rebalancing.md)
 - [Stragglers](stragglers.md)
 - [Small levels on few workers](level-subgroups.md)
-- [The main job on 16 machines: 0.7.0 against 0.8.0](speed-0.8.md)
 - [Less processor time and fewer bytes for a spread term budget](budget-matrix-speed.md)
 - [The layer rule as a default](default-rule.md)
 - [Work stealing for evaluations, and the limits of their kernel](evaluation-stealing.md)
@@ -158,6 +157,9 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [The cost of 0.6.0](cost-of-0.6.md)
 - [Figures of the manual at commit dca369d8](measurements-0.7.md)
 - [Measurements of the release on one machine](release-measurements.md)
+- [The main job on 16 machines: 0.7.0 against 0.8.0](speed-0.8.md)
+- [Differential tests of the rewritten engines of 0.8.0](speed-0.8-checks.md)
+- [Fault tests of the speed work for 0.8.0](speed-0.8-faults.md)
 
 ### Accuracy
 
@@ -737,3 +739,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1340](bug-1340-gradient-of-preparation-is-slow.md): the gradient of a `prepare` with many parameters takes 40 times as long as in 0.7.0
 - [1341](bug-1341-import-into-old-backup-lacks-files.md): an old backup imports later records without their files
 - [1310](bug-1310-capacity-changes-default-rule.md): `partition_capacity` changed the points of a job with the default rule
+- [1380](bug-1380-cache-fails-saves.md): the layer rule's cache made saves fail, and a job that fits was refused
