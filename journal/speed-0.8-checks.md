@@ -75,7 +75,10 @@ Free fermions on 12x12 sites have exact values. Cutoff 0 met them to 8e-17 for t
 memory, like 0.7.0. Cutoffs of 3e-5 and 1e-7 (1.2e7 stored terms) stayed within `truncated_l1`. At U = 0 the run did not
 switch, so **these values do not check the layer rule**.
 
-## Not tested
+The check of large jobs compared six on 3 or 4 workers with `run`, at commit 75a91c75, and all were equal. Three were new quenches with the default layer rule and up to 2.6e7 stored terms, and one had
+`accuracy`. Two lost a worker; the others ended before their faults. An export of 4.3e6 terms had the reported count, norm and value.
+
+## Not tested by the tester
 
 - Four waves, which need 2^24 stored terms on each worker, and budgets above 5e6 terms.
 - More than 7 workers: the grid of stealing peers begins above 16, and sums use a tree above 32.

@@ -153,6 +153,8 @@ These are medians and ranges of three alternating runs on 32 idle AMD EPYC cores
 
 The first round of 0.8.0 waited twice as long for its host's processors as any other, and has most of the maxima. The night at full size was not run.
 
+On one machine, the 12x12 quench with a tolerance of 0.01 gains nothing: 33.6 s (33.6-36.2) before and 33.6 s (33.2-33.8) after, with equal `points`. A sixth of its processor time is in the system, which I did not examine.
+
 ## What stands in the way
 
 - **Each stage still waits twice for the slowest machine.** Half of the machines finish their parts in 14.2 s and the last in 21.7, and 54% of that tail is a slower machine, which changes from stage to stage.
