@@ -160,7 +160,7 @@ struct CheckpointSettings {
 
 // Changes whenever the bits of a result can change: gate order, sweep positions or the engine's arithmetic.
 // Stored jobs of earlier versions are recomputed if they continue.
-inline constexpr uint32_t kArithmeticVersion = 9;
+inline constexpr uint32_t kArithmeticVersion = 10;
 
 class PreparedState;
 struct ParametricPreparation;

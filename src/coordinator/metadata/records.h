@@ -18,7 +18,7 @@ namespace paulimesh {
 
 // A leader's first write stores kClusterKey with this version, and no coordinator with a lower one leads afterwards.
 // Raise it in each release whose jobs or results an earlier coordinator would mishandle.
-inline constexpr uint32_t kRecordVersion = 8;
+inline constexpr uint32_t kRecordVersion = 9;
 
 inline constexpr const char* kKeyPrefix = "paulimesh/";
 inline constexpr const char* kLeaderKey = "paulimesh/leader";
