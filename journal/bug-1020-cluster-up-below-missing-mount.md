@@ -20,4 +20,4 @@ does not count as missing on the host, since the record has the directory's inod
 
 - **Cost:** After a disk has been retired, the first new cluster below its mount point is refused until the record is deleted.
 - **Limit:** Nothing reveals a future mount that is not in `/etc/fstab`, and that this user's clusters have never used on this
-  host since 0.8.0.
+  host since 0.8.0. That is an expected failure in `test_missing_mounts.py`.

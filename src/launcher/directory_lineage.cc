@@ -29,7 +29,8 @@ DirectoryLineage::DirectoryLineage(std::filesystem::path directory, const std::f
   merge_start_numbers(directory_);
   std::error_code error;
   const bool is_copy = !std::filesystem::equivalent(original, directory_, error);
-  if (is_copy) start_numbers_.try_emplace(original, 1);
+  // The original may have run on after the copy, without a new start number.
+  if (is_copy) data_start_number_ = std::max<uint64_t>(start_numbers_.try_emplace(original, 1).first->second, 1) - 1;
   for (const auto& [path, number] : start_numbers_) {
     if (!is_copy && std::filesystem::equivalent(path, directory_, error))
       data_start_number_ = std::max(data_start_number_, number);

@@ -26,7 +26,7 @@ class DirectoryLineage {
   void merge_start_numbers(const std::filesystem::path& source);
 
   std::filesystem::path directory_;
-  uint64_t data_start_number_ = 0;  // Of the start that wrote this directory's data; 0 if unknown.
+  uint64_t data_start_number_ = 0;  // Of the last start whose writes this directory certainly has; 0 if unknown.
   std::map<std::filesystem::path, uint64_t> start_numbers_;
 };
 

@@ -203,6 +203,7 @@ class LocalCluster {
           "{0}/etcd-*/member. To give them up, delete {1}",
           directory.string(), get_retention_directory(document).get_path().string()));
     }
+    if (needs_stop) get_retention_directory(document).release_imported_links(directory);
     reset_copy_sentinel(directory);
 
     const CredentialStore credentials(directory / "credentials");

@@ -22,6 +22,7 @@
 #include "launcher/etcd_join_policy.h"
 #include "launcher/etcd_rebuild.h"
 #include "launcher/files.h"
+#include "logging/log.h"
 #include "storage/locked_directory.h"
 #include "storage/system_call.h"
 
@@ -177,8 +178,19 @@ bool RetentionDirectory::import_later_writes(const std::filesystem::path& copy_d
   } else if (!includes_disk(copy.contents, retained.contents) || retained.contents.position > copy.contents.position) {
     if (!std::ranges::includes(copied_jobs, retained_jobs)) return false;
   }
-  remove_directory();
   return true;
+}
+
+void RetentionDirectory::release_imported_links(const std::filesystem::path& copy_directory) const {
+  if (!is_original_deleted()) return;
+  if (std::error_code error; std::filesystem::equivalent(copy_directory, cluster_directory_, error)) {
+    remove_directory();
+    return;
+  }
+  log_warning("retention_directory_kept",
+              {{"message", fmt::format("{} has the last writes to {} for each of its copies; delete it if {} is the "
+                                       "copy that you keep",
+                                       path_.string(), cluster_directory_.string(), copy_directory.string())}});
 }
 
 // Without the rename, a crash could leave a part of a member's files, which a later call would import.

@@ -51,12 +51,15 @@ class RetentionDirectory {
   // Removes the directory if its files are in `cluster_directory`, or in another one that has lost its path to that.
   void remove_redundant_links(const std::filesystem::path& cluster_directory) const;
 
-  // Brings the stopped cluster in `copy_directory`, whose etcd members are `names`, up to date, and removes the
-  // retention directory. A copy with a job that the later writes have deleted or replaced is a restored backup, and
-  // stays as it is. Returns false, and changes nothing, if the later writes also have a job or result that such a copy
-  // lacks.
+  // Brings the stopped cluster in `copy_directory`, whose etcd members are `names`, up to date. A copy with a job that
+  // the later writes have deleted or replaced is a restored backup, and stays as it is. Returns false, and changes
+  // nothing, if the later writes also have a job or result that such a copy lacks.
   [[nodiscard]] bool import_later_writes(const std::filesystem::path& copy_directory,
                                          const std::vector<std::string>& names) const;
+
+  // Call it before a start in `copy_directory`, after the import. Only a copy that has the original's path replaces the
+  // original, and removes the retention directory. Any other may be a backup, beside a copy that needs the writes too.
+  void release_imported_links(const std::filesystem::path& copy_directory) const;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 

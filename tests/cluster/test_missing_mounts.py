@@ -109,3 +109,13 @@ def test_first_cluster_waits_for_a_mount_of_fstab_and_needs_no_state_directory(n
     assert f"{namespace.mount_point} of /etc/fstab is not mounted" in namespace.start_cluster(exit_code=2)
     namespace.mount_disk()
     namespace.start_cluster()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1020: nothing reveals a mount that was never seen")
+def test_cluster_up_creates_no_cluster_below_a_mount_without_a_record(namespace):
+    namespace.mount_disk()
+    namespace.start_cluster()
+    assert namespace.stop_cluster() == 0
+    namespace.unmount_disk()
+    shutil.rmtree(namespace.state_directory, ignore_errors=True)  # As if 0.7.0 had started the cluster.
+    namespace.start_cluster(exit_code=2)

@@ -80,10 +80,42 @@ def test_job_that_ends_during_a_move_survives_a_crash_before_the_restart(start_c
         shutil.rmtree(previous_directory)
         cluster.directory, cluster.config_path = new_directory, new_directory / "cluster.json"
         kill_pids([entry["pid"] for entry in cluster.get_processes().values()])
-    cluster.start_processes()
+    (retention_directory,) = list_retention_directories(cluster)
+    assert f"{retention_directory} has the last writes" in cluster.start_processes().stderr
+    shutil.rmtree(retention_directory)
     assert export_terms(cluster, job_id) == expected_terms
     assert job_id in [status["id"] for status in cluster.run_json_command("jobs", "--all")["jobs"]]
     assert list_retention_directories(cluster) == []
+
+
+@pytest.mark.parametrize("starts_older_copy", [False, True])
+@pytest.mark.parametrize("kills_daemons", [False, True])
+def test_older_copy_takes_no_writes_from_a_moved_cluster(start_cluster, starts_older_copy, kills_daemons):
+    """Bug 1600."""
+
+    def select_directory(directory):
+        cluster.directory, cluster.config_path = directory, directory / "cluster.json"
+
+    cluster = start_cluster(2)
+    previous_directory = cluster.directory
+    older_directory, new_directory = (previous_directory.with_name(name) for name in ("older", "moved"))
+    copy_running_cluster(cluster, older_directory)
+    earlier_id = run_small_job(cluster, 2)
+    copy_running_cluster(cluster, new_directory)
+    job_id, expected_terms = run_job_until_retained(cluster)
+    with cluster.pause_processes(*cluster.list_names()):
+        shutil.rmtree(previous_directory)
+        select_directory(older_directory)
+        if kills_daemons:
+            kill_pids([entry["pid"] for entry in cluster.get_processes().values()])
+    if starts_older_copy:
+        cluster.start_processes()
+    cluster.stop_processes()
+    shutil.rmtree(older_directory)
+    select_directory(new_directory)
+    cluster.start_processes()
+    assert list_job_ids(cluster) == {earlier_id, job_id}
+    assert export_terms(cluster, job_id) == expected_terms
 
 
 @pytest.mark.xfail(strict=True, reason="bug 509: no hard link leads out of the moved tree")
@@ -286,3 +318,9 @@ def test_machine_starts_from_no_directory_that_lacks_the_writes_of_any_copy(tmp_
     run_machine("second", repeat=3)
     shutil.rmtree(tmp_path / "first")
     check_refusal("data", "second")
+
+    # Bug 1540: the latest directory lacks a file of an earlier one, and gets another path.
+    (tmp_path / "data/a/a/files/deleted.result").touch()
+    (tmp_path / "second").rename(tmp_path / "renamed")
+    run_machine("renamed", repeat=4)
+    check_refusal("data", "renamed")
