@@ -80,6 +80,7 @@ class Point:
     initial_values: ComplexArray | None = None  # [state], at time 0
     imaginary_values: FloatArray | None = None  # [state, repetition], for a two-time correlator
     sum_rule: SumRule | None = None
+    rule: str | None = None  # With "accuracy" and a `cutoff`: the truncation.rule that reproduces the point
 
 
 @dataclass(frozen=True, eq=False)
@@ -349,6 +350,7 @@ def parse_point(point: Mapping[str, Any]) -> Point:
         corrections=parse_series("corrections"),
         finished=point.get("finished", True),
         truncation=point.get("truncation"),
+        rule=point.get("rule"),
         state_errors=parse_series("state_errors"),
         **parse_correlator_fields(point),
     )

@@ -45,6 +45,14 @@ def test_reported_cutoff_reproduces_the_values_of_a_mean(run_job):
     (plain,) = run_job(job | {"truncation": {"cutoff": point["cutoff"]}})["points"]
     assert (plain["values"], plain["operator_digest"]) == (point["uncorrected_values"], point["operator_digest"])
     assert point["values"] == point["estimates"]
+
+
+def test_point_names_the_rule_that_reproduces_it(run_job):
+    """Bug 1601."""
+    job = {"model": build_model(steps=3), "observable": {"quantity": "double_occupancy"}}
+    (point,) = run_job(job | {"accuracy": {"tolerance": 1e-2}})["points"]
+    (plain,) = run_job(job | {"truncation": {"cutoff": point["cutoff"], "rule": point["rule"]}})["points"]
+    assert (point["rule"], plain["operator_digest"]) == ("gates", point["operator_digest"])
     assert "errors" not in plain
 
 
