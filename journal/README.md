@@ -740,3 +740,6 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1341](bug-1341-import-into-old-backup-lacks-files.md): an old backup imports later records without their files
 - [1310](bug-1310-capacity-changes-default-rule.md): `partition_capacity` changed the points of a job with the default rule
 - [1380](bug-1380-cache-fails-saves.md): the layer rule's cache made saves fail, and a job that fits was refused
+- [1600](bug-1600-older-copy-takes-retained-writes.md): `cluster down` in an older copy took a moved cluster's last writes
+- [1601](bug-1601-result-omits-rule.md): the cutoff of a result with `accuracy` did not reproduce its operator
+- [1540](bug-1540-renamed-copy-is-called-outdated.md): `machine start` called the latest directory an outdated copy after a rename

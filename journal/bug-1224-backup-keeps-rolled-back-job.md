@@ -1,10 +1,9 @@
 # Bug 1224: after a job is rolled back from an older backup, newer backups report lost data
 
-**Open.** It comes from the fix of [bug 1021](bug-1021-resume-drops-backup-copy.md), which stays, since that bug lost data.
-
 - **Found by:** A model tester.
 - **Symptom:** A job's extension is refused and backed up. The job is deleted, and restored from an older backup. Each later backup to the
   newer directory exits with 1, and keeps the refused state.
 - **Cause:** For `has_dropped_result` the job's success is not new, and the refused revision is missing.
-- **Left to try:** Accept a job that has succeeded with at least its stored number of operators.
-- **Test:** `operations/backup_keeps_rolled_back_job.py`, a slow expected failure.
+- **Fix:** A job in the state `succeeded` replaces a stored refusal. `resume` after a loss never leads to that state without a new
+  result, so the check of [bug 1021](bug-1021-resume-drops-backup-copy.md) still holds for every stored success and its operators.
+- **Test:** `operations/backup_keeps_rolled_back_job.py`.

@@ -34,9 +34,20 @@ Json request_resumption(ClusterClient& client, const std::string& job_id, const 
   }
 }
 
+// The leader takes the count of a cancelled extension for a retry of that, unless the cancellation came first.
+Json request_extension(ClusterClient& client, const std::string& job_id, const Json& body) {
+  const std::string path = format_job_path(job_id);
+  const Json earlier_status = client.call_route("GET", path);
+  Json status = client.call_route("POST", path + "/extend", body.dump());
+  const bool is_unchanged = status.at("state") == "cancelled" && earlier_status.at("state") == "cancelled" &&
+                            status.at("finished_at") == earlier_status.at("finished_at");
+  return is_unchanged ? client.call_route("POST", path + "/resume", "{}") : status;
+}
+
 Json send_job_request(ClusterClient& client, const std::string& name, const std::string& job_id, const Json& body) {
   if (name == "status") return client.call_route("GET", format_job_path(job_id));
   if (name == "resume") return request_resumption(client, job_id, body);
+  if (name == "extend") return request_extension(client, job_id, body);
   return client.call_route("POST", format_job_path(job_id) + "/" + name, body.dump());
 }
 

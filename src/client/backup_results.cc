@@ -26,7 +26,9 @@ BackupResults list_backup_results(const BackupJob& job) {
   std::vector<nlohmann::json> manifests;
   manifests.reserve(job.manifests.size());
   for (const std::string& text : job.manifests) manifests.push_back(nlohmann::json::parse(text));
-  BackupResults results{.first_revision = job_record.value("first_revision", uint64_t{0}), .by_revision = {}};
+  BackupResults results{.first_revision = job_record.value("first_revision", uint64_t{0}),
+                        .has_succeeded = job_record.at("state") == "succeeded",
+                        .by_revision = {}};
   const auto add_result = [&](const nlohmann::json& record) {
     if (record.value("result", nlohmann::json()).is_null()) return;
     BackupResult& result = results.by_revision[record.at("revision").get<uint64_t>()];
@@ -49,7 +51,8 @@ bool has_dropped_result(const BackupResults& stored, const BackupResults& curren
   }
   return std::ranges::any_of(stored.by_revision, [&](const auto& entry) {
     const auto& [revision, result] = entry;
-    if (has_new_result && !result.has_succeeded) return false;  // A later refusal replaces a refusal.
+    // A later refusal replaces a refusal, and so does the restore of an earlier success.
+    if ((has_new_result || current.has_succeeded) && !result.has_succeeded) return false;
     const auto current_result = current.by_revision.find(revision);
     return current_result == current.by_revision.end() || current_result->second.operator_count < result.operator_count;
   });

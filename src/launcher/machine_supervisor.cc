@@ -332,7 +332,7 @@ void check_host_has_no_supervisor(const Deployment& deployment, const MachineCon
   const bool is_port_shared = std::ranges::any_of(deployment.machines, [&](const MachineConfig& other) {
     return other.name != machine.name && other.host == machine.host && other.ports.etcd_status == port;
   });
-  if (is_port_shared || is_local_host(machine.host) || is_address_in_use(machine.listen_host, port)) return;
+  if (is_port_shared || is_local_host(machine.host)) return;
   const TlsFiles tls = CredentialStore(deployment.credentials_directory).get_machine_files(machine.name);
   if (std::filesystem::exists(tls.certificate_file) && is_supervisor_responding(format_url(machine.host, port), tls)) {
     throw std::runtime_error(fmt::format("{} already runs on {}, which is not an address of this host; check --name",
@@ -737,7 +737,8 @@ void supervise_machine(const Deployment& deployment, const MachineConfig& machin
   check_directory_is_unchanged(machine);
   const FileDescriptor socket = bind_supervisor_socket(machine);
   check_no_daemon_of_other_directory(machine, false);
-  check_host_has_no_supervisor(deployment, machine);
+  if (!is_address_in_use(machine.listen_host, machine.ports.etcd_status))
+    check_host_has_no_supervisor(deployment, machine);
   check_copy_is_current(machine);  // Records the start, so no other directory may be in use.
   if (forces_new_cluster) check_forced_start(deployment, machine);
   MachineSupervisor supervisor(deployment, machine, std::move(lock));
@@ -772,7 +773,9 @@ void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
   if (const auto directory = check_state_is_not_copied(machine)) {
     log_warning("data_directory_moved", {{"message", describe_moved_directory(machine, *directory)}});
   }
-  terminate_processes({read_supervisor_handle(machine)}, kWorkerStopTimeout + std::chrono::seconds(40));
+  const ProcessHandle supervisor = read_supervisor_handle(machine);
+  const bool had_supervisor = get_process_state(supervisor) != ProcessState::kExited;
+  terminate_processes({supervisor}, kWorkerStopTimeout + std::chrono::seconds(40));
   stop_processes(read_state(machine).at("processes"));
   check_no_daemon_of_other_directory(machine, true);
   check_no_hidden_supervisor(machine);
@@ -785,6 +788,7 @@ void stop_machine(const Deployment& deployment, const MachineConfig& machine) {
         fmt::format("a supervisor still responds at {}; run `machine stop` with the previous data_directory and name",
                     format_address(machine.host, port)));
   }
+  if (!had_supervisor) check_host_has_no_supervisor(deployment, machine);
 }
 
 }  // namespace paulimesh

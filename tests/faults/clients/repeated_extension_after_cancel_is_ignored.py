@@ -1,4 +1,4 @@
-# Bug 1152: open, slow
+# Bug 1152: fixed
 """`extend --repeat N`, `cancel`, and the same `extend` again: the last exits with 0, and the job stays cancelled.
 
 With --control the second extension has N + 1 repetitions.

@@ -1,4 +1,4 @@
-# Bug 1224: open, slow
+# Bug 1224: fixed
 """A job is rolled back from a weekly backup, after which each daily backup exits with 1. No data is lost.
 
 With --control the job is not rolled back.

@@ -1,4 +1,4 @@
-# Bug 1149: open, slow
+# Bug 1149: fixed
 """`machine stop --name n2` on another host exits with 0 and no message, while n2 keeps running.
 
 `machine start` refuses the same mistake. A backup or restore that follows such a stop copies or replaces live data.
