@@ -1,11 +1,11 @@
-# Bug 1144: without a second worker, a sweep with `keep_operator` holds unsaved results without a bound
-
-**Open.** No fix has been tried.
+# Bug 1144: without a second worker, a sweep with `keep_operator` held unsaved results without a bound
 
 - **Found by:** A model tester, in 0.6.0.
-- **Symptom:** While no second machine takes copies, a sweep with `keep_operator` goes on starting points, and the leader
-  holds all their results. The limit of 32 MiB of unsaved results does not count them. One of two workers is
-  killed.
-- **In 0.7.0,** on a loaded machine, the script printed: FAULT: 1875 points started, 1875 unsaved with 55 MiB; leader peak
-  147 MiB, worker peak 94 MiB; running: saving the final operator needs a second machine (worker-1 is down)
-- **Test:** `kept_sweep_without_second_machine.py`, a slow expected failure.
+- **Symptom:** While no second machine took copies, the sweep started all 2,000 points, and the leader held their results.
+- **Cause:** The limit of 32 MiB of unsaved results did not count the outcomes that wait for a copy of their operator.
+- **Fix:** `count_unsaved_bytes` adds those runs: their state, and both copies of their result. It sums them when the
+  scheduler asks for a new run, so no counter has to follow the four places that set or reset such an outcome. The
+  workers' reports are bounded too (bug 1130).
+- **Tests:** `RunOutcomesTest.NoRunStartsWhileTooManyOutcomesWaitForACopy`, and the slow
+  `kept_sweep_without_second_machine.py`.
+- **Cost:** At the limit, such a sweep starts no point until operators are copied.

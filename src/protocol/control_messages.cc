@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace paulimesh {
 namespace {
@@ -30,6 +31,24 @@ nlohmann::json encode_heartbeat(const Heartbeat& heartbeat) {
     for (nlohmann::json& ended : json["registration"]["ended_attempts"]) replace_invalid_report(ended["report"]);
   }
   return json;
+}
+
+std::string dump_heartbeat(Heartbeat& heartbeat) {
+  if (!heartbeat.registration) return dump_json(encode_heartbeat(heartbeat));
+  const std::vector<EndedAttempt> ended_attempts = std::exchange(heartbeat.registration->ended_attempts, {});
+  const std::string envelope = dump_json(encode_heartbeat(heartbeat));
+  // Within a JSON string, the quotes of this key would be escaped.
+  constexpr std::string_view kArrayStart = R"("ended_attempts":[)";
+  const size_t array_offset = envelope.find(kArrayStart) + kArrayStart.size();
+  std::string text = envelope.substr(0, array_offset);
+  for (const EndedAttempt& ended : ended_attempts) {
+    nlohmann::json json = ended;
+    replace_invalid_report(json["report"]);
+    if (text.size() > array_offset) text += ',';
+    text += dump_json(json);
+  }
+  text.append(envelope, array_offset);
+  return text;
 }
 
 }  // namespace paulimesh

@@ -50,6 +50,9 @@ struct Heartbeat {
   std::map<std::string, bool> file_changes;  // By name: whether the file is present.
   WorkerReport report;
   std::vector<std::string> unsaved_job_ids;  // The jobs of which the worker keeps an EndedAttempt.
+  // By job: the ascending run indices of those attempts. Frequent heartbeats omit them.
+  std::map<std::string, std::vector<uint32_t>> unsaved_runs;
+  bool requests_outcome_save = false;  // The worker has little memory left for those attempts.
 };
 
 struct HeartbeatReply {
@@ -63,6 +66,8 @@ struct HeartbeatReply {
   std::string store_id{};
   std::optional<CatalogVersion> catalog_version{};  // Durable. Only for a registered worker.
   bool delays_stop = false;                         // With WorkerReport::is_stopping: a save still needs the worker.
+  // By job: the ascending indices of those Heartbeat::unsaved_runs whose outcomes are durable.
+  std::map<std::string, std::vector<uint32_t>> saved_runs{};
 };
 
 struct PollRequest {
@@ -119,14 +124,18 @@ PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)
 PAULIMESH_JSON_FIELDS(Registration, protocol_version, identity, file_names, orders, ended_attempts, has_applied_state,
                       catalog_versions)
-PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids)
+PAULIMESH_JSON_FIELDS(Heartbeat, key, sequence_number, registration, file_changes, report, unsaved_job_ids,
+                      unsaved_runs, requests_outcome_save)
 PAULIMESH_JSON_FIELDS(HeartbeatReply, leader_term, needs_registration, interval_seconds, timeout_seconds,
-                      saved_run_counts, awaits_plan, store_id, catalog_version, delays_stop)
+                      saved_run_counts, awaits_plan, store_id, catalog_version, delays_stop, saved_runs)
 PAULIMESH_JSON_FIELDS(PollRequest, key, version, known_epochs)
 PAULIMESH_JSON_FIELDS(PollReply, version, state)
 PAULIMESH_JSON_FIELDS(JobTextRequest, job_id, job_revision)
 
 // JSON has no infinity or NaN. An attempt with one is reported as failed, so that the other attempts' reports arrive.
 nlohmann::json encode_heartbeat(const Heartbeat& heartbeat);
+// Returns the text of encode_heartbeat, and consumes Registration::ended_attempts. It builds the JSON tree of only one
+// of them at a time, since a tree takes about six times the memory of its text.
+std::string dump_heartbeat(Heartbeat& heartbeat);
 
 }  // namespace paulimesh

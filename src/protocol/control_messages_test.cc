@@ -20,6 +20,17 @@ TEST(ControlMessagesTest, KeepsEveryBitAndFailsOnlyAnAttemptThatIsNotFinite) {
   EXPECT_EQ(received.report.attempts[1].phase, AttemptPhase::kFailed);
 }
 
+TEST(ControlMessagesTest, DumpsARegistrationWithoutATreeOfAllEndedAttempts) {
+  for (const size_t attempt_count : {0, 1, 3}) {
+    Heartbeat heartbeat;
+    heartbeat.key.name = R"("ended_attempts":[)";
+    heartbeat.registration.emplace().ended_attempts.resize(attempt_count);
+    if (attempt_count > 1) heartbeat.registration->ended_attempts[1].report.result.emplace().values = {{NAN}};
+    const std::string expected_text = dump_json(encode_heartbeat(heartbeat));
+    EXPECT_EQ(dump_heartbeat(heartbeat), expected_text);
+  }
+}
+
 TEST(ControlMessagesTest, AcceptsMissingAndUnknownFields) {
   const Heartbeat heartbeat = nlohmann::json::parse(R"({"sequence_number": 7, "field_of_a_later_version": 1})");
   EXPECT_EQ(heartbeat.sequence_number, 7);

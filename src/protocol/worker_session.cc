@@ -27,6 +27,8 @@ constexpr std::chrono::seconds kFetchTimeout{10};
 constexpr Seconds kRetryDelay{0.1};
 // A result of n values is sent again after n times this duration, which bounds the leader's time for parsing it.
 constexpr Seconds kResultDelayPerValue{1e-3};
+// Short runs cause hundreds of heartbeats a second, and Heartbeat::unsaved_runs may have thousands of indices.
+constexpr std::chrono::milliseconds kRunListInterval{200};
 constexpr size_t kMinBytesPerMillisecond = 5000;
 constexpr int kFailureCountBeforeForwarding = 2;
 // After this many tries the member that sends a plan whole is presumably lost, and each of the others sends it.
@@ -102,7 +104,7 @@ class WorkerSession::Implementation {
       lock.unlock();
       try {
         // A new connection to a leader aborts this client's requests, so none waits for a paused leader.
-        return post_message(poll_client_, kJobTextPath, request, kFetchTimeout, kFetchTimeout);
+        return post_message(poll_client_, kJobTextPath, dump_json(request), kFetchTimeout, kFetchTimeout);
       } catch (const std::runtime_error&) {
         lock.lock();
         changed_.wait(lock, [&] { return is_stopping_ || is_connected_; });
@@ -119,9 +121,9 @@ class WorkerSession::Implementation {
     changed_.notify_all();
   }
 
-  std::string post_message(HttpClient& client, const char* path, const nlohmann::json& message,
-                           std::chrono::milliseconds timeout, std::chrono::milliseconds retry_duration = {}) {
-    HttpRequest request{.method = "POST", .target = path, .body = dump_json(message)};
+  std::string post_message(HttpClient& client, const char* path, std::string body, std::chrono::milliseconds timeout,
+                           std::chrono::milliseconds retry_duration = {}) {
+    HttpRequest request{.method = "POST", .target = path, .body = std::move(body)};
     if (uses_forwarding_) {
       request.headers[kForwardHeader] = "1";
     }
@@ -177,13 +179,15 @@ class WorkerSession::Implementation {
     });
     apply_lock.unlock();
     if (heartbeat.registration) heartbeat.registration->catalog_versions = delegate_.get_catalog_versions();
-    ended_attempts_.fill_heartbeat(heartbeat);
+    const bool lists_runs = Clock::now() >= run_list_time_;
+    if (lists_runs) run_list_time_ = Clock::now() + kRunListInterval;
+    ended_attempts_.fill_heartbeat(heartbeat, lists_runs);
     if (heartbeat.registration && deferred_registration_count_ < kMaxAbbreviatedRegistrationCount) {
       abbreviate_plans(*heartbeat.registration);
     }
     auto next_results = filter_results(heartbeat.report);
     const HeartbeatReply reply =
-        nlohmann::json::parse(post_message(client_, kHeartbeatPath, encode_heartbeat(heartbeat), heartbeat_timeout_));
+        nlohmann::json::parse(post_message(client_, kHeartbeatPath, dump_heartbeat(heartbeat), heartbeat_timeout_));
     if (reply.catalog_version) delegate_.record_catalog_version(reply.store_id, *reply.catalog_version);
     apply_lock.lock();
     const std::scoped_lock lock(mutex_);
@@ -253,7 +257,7 @@ class WorkerSession::Implementation {
         request.known_epochs.push_back(order.plan.epoch);
       }
     });
-    PollReply reply = nlohmann::json::parse(post_message(poll_client_, kPollPath, request, kPollTimeout));
+    PollReply reply = nlohmann::json::parse(post_message(poll_client_, kPollPath, dump_json(request), kPollTimeout));
     const std::scoped_lock apply_lock(apply_mutex_);
     std::unique_lock lock(mutex_);
     if (!reply.state || request.key.leader_term != key_.leader_term) {
@@ -304,7 +308,8 @@ class WorkerSession::Implementation {
   // Only the heartbeat thread uses these.
   uint64_t sequence_number_ = 0;
   std::map<uint64_t, SentResult> sent_results_;
-  EndedAttempts ended_attempts_;
+  EndedAttempts ended_attempts_{identity_.memory_bytes};
+  Clock::time_point run_list_time_;
   std::string leader_url_;
   int deferred_registration_count_ = 0;
   std::chrono::milliseconds heartbeat_timeout_ = kInitialHeartbeatTimeout;

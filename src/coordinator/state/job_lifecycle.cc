@@ -10,6 +10,7 @@
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/lost_data.h"
 #include "coordinator/state/previous_result.h"
+#include "coordinator/state/run_outcomes.h"
 #include "coordinator/state/tombstones.h"
 #include "coordinator/state/unique_numbers.h"
 
@@ -333,7 +334,7 @@ void delete_job(ClusterState& state, const std::string& job_id) {
 
 std::optional<uint32_t> find_new_run(ActiveJob& job) {
   while (job.runs.contains(job.next_run_index) || job.outcomes.contains(job.next_run_index)) ++job.next_run_index;
-  const bool has_run = job.next_run_index < job.end_run_index && job.results.unsaved_bytes < kMaxUnsavedBytes;
+  const bool has_run = job.next_run_index < job.end_run_index && count_unsaved_bytes(job) < kMaxUnsavedBytes;
   return has_run ? std::optional(job.next_run_index) : std::nullopt;
 }
 

@@ -220,9 +220,7 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
                        .interval_seconds = timeout_seconds / kHeartbeatsPerTimeout,
                        .timeout_seconds = timeout_seconds / 2};
   WorkerState* worker = find_session(state, heartbeat.key);
-  for (const std::string& job_id : heartbeat.unsaved_job_ids) {
-    if (const auto count = count_saved_runs(state, job_id)) reply.saved_run_counts[job_id] = *count;
-  }
+  acknowledge_saved_runs(state, heartbeat, reply);
   reply.needs_registration = worker == nullptr;
   if (is_outdated(state, heartbeat)) return reply;
   if (heartbeat.registration && heartbeat.key.leader_term == state.cluster.leader_term) {

@@ -220,6 +220,7 @@ void add_outcome_batch(ClusterState& state, ActiveJob& job, const StagedBlob& ba
   const auto batch_index = static_cast<uint32_t>(updated.outcome_batches.size());
   updated.outcome_batches.push_back(add_blob(state, batch));
   replace_record(state, record, std::move(updated));
+  job.results.batch_write_count = state.write_count;
   uint64_t byte_count = extends_last_batch ? job.results.last_batch_bytes.value_or(0) : 0;
   for (const auto& [run_index, run] : runs) byte_count += count_run_bytes(run);
   job.results.last_batch_bytes = byte_count;
@@ -299,11 +300,39 @@ bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes
   });
 }
 
-std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id) {
-  const auto entry = state.jobs.find(job_id);
-  if (entry != state.jobs.end() && entry->second.write_count > state.durable_write_count) return 0;
-  const auto job = state.active_jobs.find(job_id);
-  return job == state.active_jobs.end() ? std::nullopt : std::optional(job->second.saved_run_count);
+void acknowledge_saved_runs(ClusterState& state, const Heartbeat& heartbeat, HeartbeatReply& reply) {
+  for (const std::string& job_id : heartbeat.unsaved_job_ids) {
+    const auto entry = state.jobs.find(job_id);
+    if (entry == state.jobs.end()) continue;
+    const auto active_entry = state.active_jobs.find(job_id);
+    if (active_entry == state.active_jobs.end()) {
+      if (entry->second.write_count > state.durable_write_count) reply.saved_run_counts[job_id] = 0;
+      continue;
+    }
+    ActiveJob& job = active_entry->second;
+    // A job that saves an operator for each run almost always has a later write that is not durable.
+    const bool has_durable_batches =
+        job.results.batch_write_count.value_or(entry->second.write_count) <= state.durable_write_count;
+    reply.saved_run_counts[job_id] = has_durable_batches ? job.saved_run_count : 0;
+    const auto runs = heartbeat.unsaved_runs.find(job_id);
+    if (!has_durable_batches || runs == heartbeat.unsaved_runs.end()) continue;
+    const auto is_saved = [&](uint32_t run_index) { return get_batch_index(job.results, run_index) != kNoBatch; };
+    std::vector<uint32_t>& saved_runs = reply.saved_runs[job_id];
+    std::ranges::copy_if(runs->second, std::back_inserter(saved_runs), is_saved);
+    // The worker has counted `saved_runs` too, so its request may be obsolete.
+    if (heartbeat.requests_outcome_save && saved_runs.empty() && !job.unsaved_outcomes.empty())
+      job.results.save_deadlines[job.unsaved_outcomes.front()] = state.now;
+  }
+}
+
+uint64_t count_unsaved_bytes(const ActiveJob& job) {
+  uint64_t byte_count = job.results.unsaved_bytes;
+  for (const auto& [run_index, run] : job.runs) {
+    if (!run.pending_outcome) continue;
+    byte_count += sizeof(ActiveRun) + count_result_bytes(run.pending_outcome->result);
+    if (run.result) byte_count += count_result_bytes(*run.result);
+  }
+  return byte_count;
 }
 
 double get_outcome_interval_seconds(const ActiveJob& job) {

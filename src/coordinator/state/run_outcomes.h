@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "coordinator/state/job_lifecycle.h"
+#include "protocol/control_messages.h"
 
 namespace paulimesh {
 
@@ -71,8 +72,11 @@ void set_snapshot_pins(ClusterState& state, const OutcomeSnapshot& snapshot, con
 // whether there are any.
 bool drop_lost_outcomes(const ClusterState& state, ActiveJob& job, bool includes_batches);
 
-// Returns a count of leading runs whose outcomes are durable, or nothing if the job has ended durably.
-std::optional<uint32_t> count_saved_runs(const ClusterState& state, const std::string& job_id);
+// Adds to `reply` which of the worker's ended attempts have a durable outcome. If the worker requests a save, the batch
+// of the others becomes due.
+void acknowledge_saved_runs(ClusterState& state, const Heartbeat& heartbeat, HeartbeatReply& reply);
+// Returns the size of the outcomes that are in no batch, including those that wait for a copy of their operator.
+uint64_t count_unsaved_bytes(const ActiveJob& job);
 // The interval grows with the number of batches up to a limit, from which on batches are extended.
 double get_outcome_interval_seconds(const ActiveJob& job);
 // Whether that interval has ended, or an unsaved outcome's attempt started 60 s ago. Batches are at least 1 s apart.

@@ -1,4 +1,4 @@
-# Bug 1144: open, slow
+# Bug 1144: fixed, slow
 """While no second machine takes copies, a sweep with `keep_operator` goes on starting points, and the leader holds all
 their results. The limit of 32 MiB of unsaved results does not count them.
 

@@ -1,4 +1,4 @@
-# Bug 1130: open, slow
+# Bug 1130: fixed, slow
 """A worker retains the results of all points that follow an unfinished point, although the leader has saved them.
 
 One job has a long first observable and 9,000 short ones, whose results have 31 kB each. The worker that computes the

@@ -1,4 +1,4 @@
-# Bug 1130: open, slow
+# Bug 1130: fixed, slow
 """A sweep that fits either of two workers is refused for memory after one of them is lost and forgotten.
 
 Until the first point is finished, the other worker keeps the results of all later points, although those are durable,
