@@ -31,3 +31,23 @@ by 0.50 to 1.85 times. The largest increases are at cutoffs of 1e-9 and below.
 
 The light cone does not help if the observable covers the register. The four shallow jobs of `StreamedOrbitWidthTest`, at
 cutoff 1e-12, took 1.2 s together, and now take 53 s and up to 3.1 GB (single runs). They are now separate test cases.
+
+## A second attempt, for 0.9.0
+
+The least probe is 1/64, and a tangent keeps 0.255 of its partial sums, so the worst resolution is 251 cutoffs. The table has the branches of
+`ansatz` and the RMS error of its gradient against the cutoff 2e-6.
+
+| Minimum of a cancelled tangent | Branches at 1e-4, 2e-5 | RMS error at 1e-4, 2e-5 |
+|---|---|---|
+| 0.255, as before | 5.6e6, 2.46e7 | 3.3e-3, 8.1e-4 |
+| 0.49 | 9.4e6, 5.15e7 | 2.7e-3, 5.5e-4 |
+| 0.51 if the gate also cancels the coefficient, else 0.255 | 5.8e6, 2.56e7 | 3.3e-3, 7.7e-4 |
+
+Both were built, and neither was kept. The second row gains less than a lower cutoff does for the same work.
+
+The third passes the expected failure, but does not remove the kind. In 9,000 points of two or three rotations that cancel, with derivatives of 70 to 330
+cutoffs, 17 lost over 128 cutoffs instead of 127 at the cutoff 1e-5, and at most 170 instead of 240. At 1e-8, 62 did as before: that raise has to be
+reversible, and a truncation error in the backward pass could flip a condition on the coefficient. It also failed
+`TermsKeptForTheGradientChangeTheValueByAboutTheCutoff`, with 53 points for the required 54.
+
+Ordinary truncation errors of `ansatz` reach 200 to 260 cutoffs too, so these losses are no larger than those of other derivatives.
