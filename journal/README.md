@@ -743,3 +743,5 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1600](bug-1600-older-copy-takes-retained-writes.md): `cluster down` in an older copy took a moved cluster's last writes
 - [1601](bug-1601-result-omits-rule.md): the cutoff of a result with `accuracy` did not reproduce its operator
 - [1540](bug-1540-renamed-copy-is-called-outdated.md): `machine start` called the latest directory an outdated copy after a rename
+- [1541](bug-1541-restored-copy-revives-token.md): a copy that replaced a running local cluster revived a revoked token
+- [1542](bug-1542-private-tmp-refuses-clusters.md): a cluster in a private `/tmp` made `cluster up` refuse the host's `/tmp`

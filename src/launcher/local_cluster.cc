@@ -199,7 +199,8 @@ class LocalCluster {
     if (needs_stop && !stop_and_import_writes(document, directory)) {
       throw InvalidInput(fmt::format(
           "--directory: {0} is an outdated copy of a cluster that was deleted while it ran, and whose later writes in "
-          "{1} have jobs or results that it lacks, but lack some that it has. To continue with those writes, delete "
+          "{1} have jobs, results or changes of tokens that it lacks, but lack jobs that it has. To continue with "
+          "those writes, delete "
           "{0}/etcd-*/member. To give them up, delete {1}",
           directory.string(), get_retention_directory(document).get_path().string()));
     }

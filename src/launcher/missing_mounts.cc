@@ -29,6 +29,8 @@ namespace {
 
 // Returns an empty path if the environment names no state directory. Hosts may share that directory.
 std::filesystem::path get_mount_record_path(const std::filesystem::path& mount_point) {
+  // Slurm, systemd and containers give their processes private mounts there, which the host never has.
+  if (mount_point == "/tmp" || mount_point == "/var/tmp") return {};
   const auto read_path_variable = [](const char* name) {
     const char* value = std::getenv(name);
     return std::filesystem::path(value == nullptr ? "" : value);

@@ -63,6 +63,11 @@ JobRecords read_job_records(const LatestMember& member) {
   return read_latest_records(member.directory, {kActiveJobPrefix, kFinishedJobPrefix});
 }
 
+std::map<std::string, std::string> read_access_records(const LatestMember& member) {
+  if (member.directory.empty()) return {};
+  return read_latest_records(member.directory, {kTokenPrefix, kRevokedTokenPrefix});
+}
+
 // Returns whether `later` has each finished job of `earlier` unchanged, and each active one in any state.
 bool continues_jobs(const JobRecords& later, const JobRecords& earlier) {
   return std::ranges::all_of(earlier, [&](const auto& record) {
@@ -176,7 +181,8 @@ bool RetentionDirectory::import_later_writes(const std::filesystem::path& copy_d
         copy_member_data(path_ / name, copy_directory / name);
     }
   } else if (!includes_disk(copy.contents, retained.contents) || retained.contents.position > copy.contents.position) {
-    if (!std::ranges::includes(copied_jobs, retained_jobs)) return false;
+    return std::ranges::includes(copied_jobs, retained_jobs) &&
+           std::ranges::includes(read_access_records(copy), read_access_records(retained));
   }
   return true;
 }

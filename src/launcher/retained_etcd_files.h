@@ -53,7 +53,7 @@ class RetentionDirectory {
 
   // Brings the stopped cluster in `copy_directory`, whose etcd members are `names`, up to date. A copy with a job that
   // the later writes have deleted or replaced is a restored backup, and stays as it is. Returns false, and changes
-  // nothing, if the later writes also have a job or result that such a copy lacks.
+  // nothing, if the later writes also have a job, result, token or revocation that such a copy lacks.
   [[nodiscard]] bool import_later_writes(const std::filesystem::path& copy_directory,
                                          const std::vector<std::string>& names) const;
 

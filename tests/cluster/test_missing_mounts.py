@@ -111,6 +111,17 @@ def test_first_cluster_waits_for_a_mount_of_fstab_and_needs_no_state_directory(n
     namespace.start_cluster()
 
 
+def test_private_temporary_directory_is_not_recorded(namespace):
+    """Bug 1542."""
+    skip_on_tmpfs(namespace.root)
+    if any(path.is_relative_to("/var/tmp") for path in (namespace.root, Path(get_binary()))):
+        pytest.skip("the mount would hide the test's files")
+    namespace.mount_path(namespace.root / "disk", "/var/tmp")
+    namespace.directory = Path("/var/tmp/cluster")
+    namespace.start_cluster()
+    assert list(namespace.state_directory.rglob("_mount")) == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1020: nothing reveals a mount that was never seen")
 def test_cluster_up_creates_no_cluster_below_a_mount_without_a_record(namespace):
     namespace.mount_disk()

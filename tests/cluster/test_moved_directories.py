@@ -1,6 +1,7 @@
 """Confirmed writes survive a copy or a move of the data beside running daemons."""
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -225,6 +226,18 @@ def test_start_discards_neither_a_restored_job_nor_a_later_one(start_cluster, ke
         shutil.rmtree(path)
     cluster.start_processes()
     assert list_job_ids(cluster) == {later_id if keeps_later_writes else deleted_id}
+
+
+def test_restored_copy_revives_no_revoked_token(start_cluster):
+    """Bug 1541."""
+    cluster = start_cluster(1)
+    job_id = run_small_job(cluster, 2)
+    cluster.run_command("token", "issue", "alice", "--output", cluster.directory.with_name("alice"))
+    (token,) = json.loads(cluster.run_command("token", "list").stdout)["tokens"]
+    with replace_directory_by_copy(cluster):
+        cluster.run_command("token", "revoke", token["id"])
+        cluster.run_command("delete", job_id)
+    assert "changes of tokens" in cluster.start_processes(exit_code=2).stderr
 
 
 def test_retention_directory_lasts_from_a_copy_until_the_stop(start_cluster):
