@@ -702,10 +702,10 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1130](bug-1130-saved-points-fill-worker-memory.md): workers keep a sweep's later results outside any budget while its first point runs
 - [1131](bug-1131-slow-disks-restart-job.md): on disks of 1 to 5 MB/s, each save counts as a hung disk and restarts the job
 - [1132](bug-1132-straggler-eviction-exceeds-ceiling.md): evicting a straggler exceeds the index ceiling, and the run restarts without end
-- [1133](bug-1133-slow-worker-gets-copies.md): a slow idle worker gets all copies, so nothing is saved
+- [1133](bug-1133-slow-worker-gets-copies.md): a slow idle worker got all copies, so nothing was saved
 - [1134](bug-1134-waiting-clients-abort-coordinators.md): under `ulimit -u`, waiting clients abort coordinators
-- [1135](bug-1135-surplus-copies-fill-disks.md): copies from repairs and drains are never removed, and fill the disks
-- [1136](bug-1136-drain-waits-for-run.md): a drain can wait until a run that has left the worker ends
+- [1135](bug-1135-surplus-copies-fill-disks.md): copies from repairs and drains were never removed, and filled the disks
+- [1136](bug-1136-drain-waits-for-run.md): a drain could wait until a run that had left the worker ended
 - [1137](bug-1137-address-space-limit-pauses-job.md): under `ulimit -v`, an oversized job pauses instead of being refused
 - [1138](bug-1138-unspread-operator-refused.md): a job that fits is refused because its operator stays on one worker
 - [1139](bug-1139-uneven-growth-refused.md): growth that the pilot misses overloads one worker, and the job is refused
@@ -715,9 +715,9 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1143](bug-1143-job-text-refused.md): a worker refuses a job for 15 times the size of its text
 - [1144](bug-1144-unsaved-results-grow.md): without a second worker, a sweep with `keep_operator` holds unsaved results without a bound
 - [1145](bug-1145-pausing-member-stays.md): with `resources.workers`, a member that mostly pauses is not replaced
-- [1146](bug-1146-export-waits-for-paused-holder.md): beside a paused holder, an export loses 10 s for each 16 MiB
+- [1146](bug-1146-export-waits-for-paused-holder.md): beside a paused holder, an export lost 10 s for each 16 MiB
 - [1147](bug-1147-small-points-spread.md): small points get the forecast of their job's largest point, and take several workers
-- [1148](bug-1148-damaged-record-blocks-repair-signal.md): a job without an intact record counts as one with missing copies
+- [1148](bug-1148-damaged-record-blocks-repair-signal.md): a job without an intact record counted as one with missing copies
 - [1149](bug-1149-machine-stop-on-other-host.md): `machine stop` on another host succeeds and stops nothing
 - [1150](bug-1150-later-job-loses-time-slices.md): of two long budget jobs that do not fit together, the later one can lose its time slices
 - [1151](bug-1151-max-seconds-ignores-layers.md): on a cluster, `max_seconds` ignores a repetition's layer count
@@ -729,7 +729,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1212](bug-1212-slow-copy-of-term-entries.md): `build_model_job` copied term entries slowly
 - [1220](bug-1220-cluster-down-undoes-restore.md): `cluster down` undid a restore
 - [1221](bug-1221-cluster-up-after-deletion.md): `cluster up` fails at the path of a cluster that was deleted while it ran
-- [1222](bug-1222-drain-waits-for-earlier-release.md): a drain waits for a worker of an earlier release
+- [1222](bug-1222-drain-waits-for-earlier-release.md): a drain waited for a worker of an earlier release
 - [1223](bug-1223-move-back-to-same-path.md): a move of a running local cluster that ends at the same path loses writes
 - [1224](bug-1224-backup-keeps-rolled-back-job.md): after a job is rolled back from an older backup, newer backups report lost data
 - [1300](bug-1300-gradient-truncates-large-preparation.md): a gradient truncates a preparation whose shifted states have no efficient form

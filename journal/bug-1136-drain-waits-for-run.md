@@ -1,13 +1,17 @@
-# Bug 1136: a drain can wait until a run that has left the worker ends
-
-**Open.** No fix has been tried.
+# Bug 1136: a drain could wait until a run that had left the worker ended
 
 - **Found by:** A model tester, in 0.6.0.
-- **Symptom:** A worker stays `draining` until a run that has left it ends, which can take hours. No fault is injected. The
-  run has a long result (over 32 KiB). Its worker writes a partial result file every 5 s, and another before each save. If
-  both fall between two heartbeats, the first is never reported. The leader neither copies nor deletes it while the attempt
-  exists, and a drain keeps the attempt. The files are in a tmpfs, since short syncs make that likely.
-- **In 0.7.0,** on a loaded machine, the script printed: FAULT: worker-0 is draining with 0 attempts and the message ''; the
-  job runs on ['worker-1'] at layer 327720; files only on worker-0:
-  ['896cd2ca-0e8cc31f18a031bb-6b438e0500003-b501adbcbf114538.result']
-- **Test:** `drain_never_ends_beside_saves.py`, a slow expected failure.
+- **Symptom:** A worker stayed `draining`, without a message, for as long as the run lasted. It had a file of the run's attempt
+  that the leader had not been told of: one of two partial results between two heartbeats, or a file that was superseded
+  during an election or while its holder was down.
+- **Cause:** Any unreported file with a live attempt's prefix might belong to a save in progress, so it was neither copied nor
+  deleted. A drain moves a run by a resize, which keeps the attempt.
+- **Fix:** A member writes only to its own disk, and reports nothing after it has left. So such a file is kept only on present
+  members. There, a result is deleted once the same worker has reported one that entered its inventory later.
+- **Also:** The `message` of a draining worker names what it waits for (`drain_messages.cc`), and `drain --wait` prints it
+  after 10 s. A file whose deletion is ordered delays no drain.
+- **Rejected, without an implementation:** Listing all of an attempt's files in its report. A new leader would still not know
+  those of a member that has left.
+- **Cost:** A job with an unreported file is reconciled twice a second.
+- **Tests:** `UnreportedFileTest`, `ReplicationTest.ADrainSaysThatNoDiskHasSpace`, and the three slow
+  `capacity/drain_never_ends_*.py`.

@@ -9,6 +9,7 @@
 #include "coordinator/requests/job_documents.h"
 #include "coordinator/requests/job_queries.h"
 #include "coordinator/runtime/request_scope.h"
+#include "coordinator/state/file_catalog.h"
 #include "coordinator/state/request_error.h"
 #include "engine/peers/communicator.h"
 #include "job/operator_writer.h"
@@ -186,8 +187,11 @@ HttpResponse handle_export(RouteContext& context) {
                               .largest_count = largest_count,
                               .largest_terms = &largest_terms,
                               .report_scan = [&] { monitor.report_scan(); }};
+  const HolderLookup list_holders = [&](const FileReference& file) {
+    return locate_file(*context.leader.get_shared_state().lock_state(), file).holders;
+  };
   const auto scan_terms = [&](const PauliTermVisitor& visitor) {
-    visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, visitor);
+    visit_saved_terms(context.leader.get_tls_context(), kept.program, kept.checkpoint, visitor, list_holders);
   };
   try {
     write_operator(scan_terms, options, [&](std::string_view bytes) { context.exchange.write_chunk(bytes); });

@@ -47,6 +47,10 @@ void wait_until_drained(ClusterClient& client, const std::string& name, double t
   constexpr double kRegistrationSeconds = 10;
   const std::chrono::duration<double> max_down_duration(std::max(timeout_seconds, kRegistrationSeconds));
   auto down_since = std::chrono::steady_clock::now();
+  // The message names another job or worker with each copy, so it is printed only at this interval.
+  constexpr std::chrono::seconds kMessageInterval{10};
+  auto message_time = down_since + kMessageInterval;
+  std::string printed_message;
   Json leader;
   while (true) {
     Json cluster;
@@ -65,6 +69,11 @@ void wait_until_drained(ClusterClient& client, const std::string& name, double t
     if (std::exchange(leader, cluster.at("leader")) != cluster.at("leader") || state != "down") down_since = now;
     if (state == "down" ? now - down_since > max_down_duration : state != "draining") {
       throw ApiError("conflict", fmt::format("worker {} is {}, not draining", name, state));
+    }
+    if (const std::string message = worker.at("message");
+        now >= message_time && !message.empty() && std::exchange(printed_message, message) != message) {
+      print_error(fmt::format("{} is {}: {}", name, state, message));
+      message_time = now + kMessageInterval;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }

@@ -103,7 +103,9 @@ PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes,
                       closed_step_index, is_short, saves_early, forecast)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
 PAULIMESH_JSON_FIELDS(ForecastReport, order, forecast)
-PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots, background_copy_count)
+PAULIMESH_JSON_FIELDS(VerificationOrder, file, number)
+PAULIMESH_JSON_FIELDS(DesiredState, attempts, files_to_copy, files_to_delete, pilots, background_copy_count,
+                      files_to_verify)
 PAULIMESH_JSON_FIELDS(SavedPart, epoch, step_index, layer, term_count, part_index, part_count, term_file, state_file,
                       is_series_state)
 PAULIMESH_JSON_FIELDS(ResultFile, file, content_bytes, term_count, is_final)
@@ -118,7 +120,7 @@ PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_versi
 PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, machine_available_bytes, disk_free_bytes,
                       disk_error, unreachable_peers, is_disk_hung, is_disk_failed, unverified_file_count,
-                      unreadable_file_count, copied_bytes, previous_crash, is_stopping)
+                      unreadable_file_count, copied_bytes, verified_files, previous_crash, is_stopping)
 PAULIMESH_JSON_FIELDS(CatalogVersion, leader_term, write_count)
 PAULIMESH_JSON_FIELDS(SessionKey, name, incarnation, leader_term)
 PAULIMESH_JSON_FIELDS(EndedAttempt, order, report)

@@ -123,6 +123,11 @@ struct ForecastReport {
   JobForecast forecast{};
 };
 
+struct VerificationOrder {
+  FileReference file;
+  uint64_t number = 0;  // Unique in the cluster. A worker verifies the file with the lowest one first.
+};
+
 struct DesiredState {
   // A worker aborts and forgets each attempt that is not listed. It never restarts one that has ended.
   std::vector<AttemptOrder> attempts;
@@ -132,6 +137,8 @@ struct DesiredState {
   std::vector<std::string> files_to_delete;
   std::vector<ForecastOrder> pilots{};
   uint32_t background_copy_count = 0;  // The last ones of `files_to_copy`, for which no run waits.
+  // Read and check the whole copy, after all deletions of earlier desired states have ended or been dropped.
+  std::vector<VerificationOrder> files_to_verify{};
 };
 
 enum class AttemptPhase : uint8_t {
@@ -270,6 +277,7 @@ struct WorkerReport {
   uint64_t unreadable_file_count = 0;  // Files on the disk that are not reported.
   // By name: the ordered copies that are queued or running. One that has failed is omitted until it receives a record.
   std::map<std::string, uint64_t> copied_bytes{};
+  std::map<std::string, uint64_t> verified_files{};  // By name: the number of each VerificationOrder that has passed.
   std::optional<CrashReport> previous_crash{};
   bool is_stopping = false;  // It has received SIGTERM, and exits once HeartbeatReply::delays_stop is false.
 };

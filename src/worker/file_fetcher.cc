@@ -52,11 +52,12 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
        failed_round_count < kMaxFailedRoundCount && unreachable_names.size() < location.holders.size(); ++round) {
     if (round > 0) std::this_thread::sleep_for(kRetryDelay);
     bool has_busy_holder = false;
-    for (const WorkerAddress& holder : location.holders) {
+    for (const WorkerAddress& holder : failed_holders->sort_holders(location.holders)) {
       if (unreachable_names.contains(holder.name)) continue;
       const uint64_t first_offset = range.begin;
       try {
         read_remote_records(tls, holder.address, location.file, range, tracking_sink, wait, priority);
+        failed_holders->record_outcome(holder.name, false);
         return set_wait_message("");
       } catch (const RequestRejected& error) {
         if (std::string_view(error.what()).starts_with(kBusyErrorPrefix)) {
@@ -73,6 +74,7 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
         }
         failures += fmt::format("; {}: {}", holder.name, error.what());
         unreachable_names.insert(holder.name);
+        failed_holders->record_outcome(holder.name, true);
         if (health != nullptr) health->record_unreachable_peer(holder.name);
       }
     }

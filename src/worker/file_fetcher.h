@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "engine/peers/communicator.h"
 #include "net/connection.h"
 #include "protocol/messages.h"
+#include "storage/failed_holders.h"
 #include "storage/file_client.h"
 #include "storage/file_store.h"
 #include "worker/health_tracker.h"
@@ -31,6 +33,7 @@ struct FileFetcher {
   TransferPriority priority = TransferPriority::kForeground;
   // Optional. It receives a message while the transfer waits for a busy holder, and an empty one when it proceeds.
   std::function<void(const std::string& message)> report_wait{};
+  std::shared_ptr<FailedHolders> failed_holders = std::make_shared<FailedHolders>();  // Tried last by later reads.
 
   void read_records(const FileLocation& location, RecordRange range,
                     const std::function<void(std::string record)>& sink) const;

@@ -34,6 +34,26 @@ TEST(FileFetcherTest, WaitsForABusyHolderButNotForAnAbsentFile) {
   EXPECT_THROW(std::ignore = fetcher.read_content(location), FileUnavailable);
 }
 
+TEST(FileFetcherTest, LaterReadsTryAFailedHolderLast) {
+  SimulatedFileSystem disk;
+  FileStore store(disk);
+  const auto writer = store.create_file("a");
+  writer->append_record(compress_record("content"));
+  FileServer server(store, 16);
+  std::atomic<int> failed_request_count = 0;
+  const Listener failing_listener("127.0.0.1:0", nullptr,
+                                  [&](const Connection&, const Frame&) { ++failed_request_count; });
+  const Listener listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    server.handle_request(std::move(connection), request);
+  });
+  const FileLocation location{store.commit_file(*writer),
+                              {{"first", fmt::format("127.0.0.1:{}", failing_listener.get_port())},
+                               {"second", fmt::format("127.0.0.1:{}", listener.get_port())}}};
+  const FileFetcher fetcher{.wait = {std::chrono::seconds(60)}};
+  for (int read_index = 0; read_index < 3; ++read_index) EXPECT_EQ(fetcher.read_content(location), "content");
+  EXPECT_EQ(failed_request_count, 1);
+}
+
 TEST(FileFetcherTest, ParallelRangesArriveInOrderAlsoIfTheFirstHolderFails) {
   constexpr uint64_t kRangeBytes = 1000;
   SimulatedFileSystem disk;

@@ -26,23 +26,31 @@ FileMaintainer::FileMaintainer(WorkerContext& context)
     : context_(context), dispatcher_([this] { dispatch_orders(); }), scrubber_([this] { scrub_periodically(); }) {}
 
 FileMaintainer::~FileMaintainer() {
-  set_orders({}, {});
+  set_orders({});
   const std::scoped_lock lock(mutex_);
   stopping_ = true;
   changed_.notify_all();
   stopped_.notify_all();
 }
 
-void FileMaintainer::set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete,
-                                size_t background_copy_count) {
+void FileMaintainer::set_orders(const DesiredState& state) {
   const std::scoped_lock lock(mutex_);
   background_names_.clear();
   for (const FileLocation& location :
-       std::span(files_to_copy).last(std::min(background_copy_count, files_to_copy.size()))) {
+       std::span(state.files_to_copy).last(std::min<size_t>(state.background_copy_count, state.files_to_copy.size()))) {
     background_names_.insert(location.file.name);
   }
-  files_to_copy_ = std::move(files_to_copy);
-  files_to_delete_ = std::move(files_to_delete);
+  files_to_copy_ = state.files_to_copy;
+  files_to_delete_ = state.files_to_delete;
+  files_to_verify_.clear();
+  auto previously_verified_names = std::exchange(verified_names_, {});
+  for (const VerificationOrder& order : state.files_to_verify) {
+    if (auto entry = previously_verified_names.extract(order.number); entry && entry.mapped() == order.file.name) {
+      verified_names_.insert(std::move(entry));
+    } else {
+      files_to_verify_[order.number] = order.file;
+    }
+  }
   const auto is_obsolete = [&](const std::string& name) {
     return std::ranges::none_of(files_to_copy_, [&](const FileLocation& item) { return item.file.name == name; });
   };
@@ -60,6 +68,7 @@ void FileMaintainer::add_files_to_report(WorkerReport& report) {
   report.unverified_file_count = health.unverified_file_count;
   report.unreadable_file_count = health.unreadable_file_count;
   const std::scoped_lock lock(mutex_);
+  for (const auto& [number, name] : verified_names_) report.verified_files[name] = number;
   report.copied_bytes = copied_bytes_;
   for (const FileLocation& location : files_to_copy_) {
     if (!failed_names_.contains(location.file.name)) report.copied_bytes.try_emplace(location.file.name);
@@ -72,6 +81,7 @@ void FileMaintainer::dispatch_orders() {
     if (files_to_delete_.empty()) {
       try {
         start_copies();
+        start_verification();
       } catch (const std::system_error& error) {
         log_warning("copy_failed", {{"message", error.what()}});
       }
@@ -157,6 +167,41 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
     context_.leader.request_heartbeat();
     throw;
   }
+}
+
+void FileMaintainer::start_verification() {
+  const auto entry = std::ranges::find_if(files_to_verify_,
+                                          [&](const auto& item) { return !retry_times_.contains(item.second.name); });
+  if (is_verifying_ || entry == files_to_verify_.end()) return;
+  copies_.start_task([this, order = VerificationOrder{entry->second, entry->first}] {
+    verify_file(order);
+    const std::scoped_lock lock(mutex_);
+    is_verifying_ = false;
+    changed_.notify_all();
+  });
+  is_verifying_ = true;
+}
+
+void FileMaintainer::verify_file(const VerificationOrder& order) {
+  try {
+    // The store drops a damaged or missing copy from its inventory.
+    context_.store.read_records(order.file, {}, [&](const std::string&, uint64_t) {
+      const std::scoped_lock lock(mutex_);
+      if (!files_to_verify_.contains(order.number)) throw Interrupted("the verification was cancelled");
+    });
+  } catch (const Interrupted&) {
+    return;
+  } catch (const std::exception& error) {
+    log_warning("verification_failed", {{"file", order.file.name}, {"message", error.what()}});
+    const std::scoped_lock lock(mutex_);
+    retry_times_[order.file.name] = Clock::now() + kRetryDelay;
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  if (files_to_verify_.erase(order.number) > 0) verified_names_[order.number] = order.file.name;
+  const bool is_last_order = files_to_verify_.empty();
+  lock.unlock();
+  if (is_last_order) context_.leader.request_heartbeat();
 }
 
 void FileMaintainer::scrub_periodically() {

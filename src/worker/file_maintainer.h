@@ -13,7 +13,7 @@
 
 namespace paulimesh {
 
-// Copies and deletes the files that the leader names, and scrubs the store, on background threads.
+// Copies, verifies and deletes the files that the leader names, and scrubs the store, on background threads.
 class FileMaintainer {
  public:
   explicit FileMaintainer(WorkerContext& context);
@@ -21,17 +21,19 @@ class FileMaintainer {
   FileMaintainer(const FileMaintainer&) = delete;
   FileMaintainer& operator=(const FileMaintainer&) = delete;
 
-  // Replaces the previous lists, and cancels the copies that are no longer listed. Does not block. The last
-  // `background_copy_count` copies leave a slot to the others.
-  void set_orders(std::vector<FileLocation> files_to_copy, std::vector<std::string> files_to_delete,
-                  size_t background_copy_count = 0);
-  // Adds the health of the store and the progress of the copies.
+  // Replaces the previous lists, and cancels the copies and verifications that are no longer listed. Does not block.
+  // The background copies leave a slot to the others.
+  void set_orders(const DesiredState& state);
+  // Adds the health of the store, the progress of the copies and the passed verifications.
   void add_files_to_report(WorkerReport& report);
 
  private:
   void dispatch_orders();
   void start_copies();
   void copy_file(const FileLocation& location, const std::atomic<bool>& cancelled);
+  // Only the dispatcher calls it, and only without pending deletions, so that none can follow a passed verification.
+  void start_verification();
+  void verify_file(const VerificationOrder& order);
   void scrub_periodically();
 
   WorkerContext& context_;
@@ -45,7 +47,10 @@ class FileMaintainer {
   std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;
   std::map<std::string, uint64_t> copied_bytes_;  // Of each running copy that has received a record.
   std::set<std::string> background_names_;
-  std::set<std::string> failed_names_;  // Ordered files whose last copy has failed.
+  std::set<std::string> failed_names_;                 // Ordered files whose last copy has failed.
+  std::map<uint64_t, FileReference> files_to_verify_;  // By VerificationOrder::number, until it has passed.
+  std::map<uint64_t, std::string> verified_names_;     // By that number, while the order is listed.
+  bool is_verifying_ = false;
   ThreadGroup copies_;
   std::jthread dispatcher_;
   std::jthread scrubber_;

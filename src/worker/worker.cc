@@ -59,7 +59,7 @@ WorkerReport Worker::get_report() {
 }
 
 void Worker::apply_desired_state(const DesiredState& state) {
-  file_maintainer_.set_orders(state.files_to_copy, state.files_to_delete, state.background_copy_count);
+  file_maintainer_.set_orders(state);
   pilots_.set_orders(state.pilots);
   const std::scoped_lock lock(mutex_);
   std::map<uint64_t, std::unique_ptr<Attempt>> listed_attempts;

@@ -126,14 +126,17 @@ std::vector<std::string> BlobStreams::fetch_records(const FileReference& referen
     if (round > 0) std::this_thread::sleep_for(kRetryDelay);
     reasons.clear();
     const FileLocation location = locate_file(*shared_.lock_as_leader(), reference);
-    for (const WorkerAddress& holder : location.holders) {
+    for (const WorkerAddress& holder : failed_holders_.sort_holders(location.holders)) {
       try {
         blobs_.get_transfer_timeouts().run_transfer(holder.name, [&] {
           read_remote_records(tls_, holder.address, reference, range, collect_record, kDefaultFileWait);
         });
+        failed_holders_.record_outcome(holder.name, false);
         return records;
       } catch (const std::runtime_error& error) {
-        is_rejected |= dynamic_cast<const RequestRejected*>(&error) != nullptr;
+        const bool has_answered = dynamic_cast<const RequestRejected*>(&error) != nullptr;
+        is_rejected |= has_answered;
+        failed_holders_.record_outcome(holder.name, !has_answered);
         reasons.push_back(fmt::format("{}: {}", holder.name, error.what()));
       }
     }

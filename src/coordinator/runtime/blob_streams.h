@@ -7,6 +7,7 @@
 #include "coordinator/runtime/blob_store.h"
 #include "coordinator/runtime/sliced_uploads.h"
 #include "job/json_writer.h"
+#include "storage/failed_holders.h"
 
 namespace paulimesh {
 
@@ -35,6 +36,7 @@ class BlobStreams {
   SharedState& shared_;
   BlobStore& blobs_;
   const TlsContext* tls_;
+  mutable FailedHolders failed_holders_;
   mutable SlicedUploads sliced_uploads_{shared_, blobs_};
 };
 

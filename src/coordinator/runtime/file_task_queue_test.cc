@@ -15,7 +15,7 @@ class FileTaskQueueTest : public testing::Test {
   std::vector<std::string> start_tasks() {
     std::vector<std::string> worker_names;
     while (const auto started = queue.start_next_task(now)) {
-      queue.record_transfer(started->id, worker_names.emplace_back(*started->task.source_workers.begin()));
+      queue.record_transfer(started->id, worker_names.emplace_back(*started->task.source_workers.begin()), now);
       task_ids.push_back(started->id);
     }
     return worker_names;
@@ -36,6 +36,20 @@ TEST_F(FileTaskQueueTest, TasksPassThoseThatWaitForASlowWorker) {
   EXPECT_THAT(start_tasks(), testing::IsEmpty());
   queue.end_task(task_ids[2]);
   EXPECT_THAT(start_tasks(), testing::ElementsAre("slow", "slow", "slow", "slow"));
+}
+
+TEST_F(FileTaskQueueTest, SeveralSlowWorkersLeaveThreadsToTheOthers) {
+  for (int index = 0; index < 40; ++index) add_tasks(1, std::to_string(index % 4));
+  for (int second = 0; second < 10; ++second, now += std::chrono::seconds(1)) start_tasks();
+  ASSERT_EQ(task_ids.size(), FileTaskQueue::kMaxTaskCount);
+  add_tasks(1, "fast");
+  queue.end_task(task_ids[0]);
+  EXPECT_THAT(start_tasks(), testing::ElementsAre("fast"));
+  queue.end_task(task_ids.back());
+  queue.end_task(task_ids[1]);
+  EXPECT_THAT(start_tasks(), testing::IsEmpty());
+  queue.end_task(task_ids[2]);
+  EXPECT_THAT(start_tasks(), testing::ElementsAre("0"));
 }
 
 TEST_F(FileTaskQueueTest, DelayedTasksOnManyWorkersStayWithinTheLimit) {

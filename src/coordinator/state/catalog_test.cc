@@ -413,6 +413,20 @@ TEST_F(CatalogTest, FilesOfMissingWritesLeaveADrainingWorker) {
   EXPECT_EQ(count_copies(state, name, false), 2);
 }
 
+TEST_F(CatalogTest, FilesOfMissingWritesGoToWorkersOfEarlierReleases) {
+  finish_kept_job();
+  const Records outdated_records = cluster.etcd;
+  const std::string job_id = finish_kept_job();
+  start_from_records(outdated_records);
+  accept_catalog(state);
+  cluster.advance_time(1);
+  for (auto& [name, worker] : state.workers) worker.record.identity.arithmetic_version = kArithmeticVersion - 1;
+  WorkerState& holder = *state.files.at(job_id).begin()->second.holders.front();
+  holder.record.is_draining = true;
+  recount_files(state, holder);
+  EXPECT_TRUE(cluster.run_until([&] { return is_drained(state, holder); }, 10));
+}
+
 TEST_F(CatalogTest, AJobFailsBeforeItsRecordExceedsTheRequestLimitOfEtcd) {
   constexpr size_t kMaxRequestBytes = 3 << 19;
   SimulatedJob sweep{.thread_seconds = 1000};

@@ -15,6 +15,7 @@
 
 #include "coordinator/metadata/records.h"
 #include "coordinator/state/catalog_state.h"
+#include "coordinator/state/copy_state.h"
 #include "coordinator/state/health.h"
 #include "coordinator/state/job_results.h"
 #include "coordinator/state/scheduler_state.h"
@@ -56,6 +57,7 @@ struct WorkerState {
   DiskPressure disk_pressure;
   StopPhase stop_phase = StopPhase::kNone;
   std::set<std::string> file_names;
+  WorkerCopies copies;
 
   // The desired state.
   uint64_t version = 1;
@@ -213,6 +215,9 @@ struct FileState {
   std::set<WorkerState*> failed_targets;
   std::map<std::string, std::string> copy_failures;  // By target: the cause, until any target receives bytes.
   bool is_unknown = false;                           // It has neither a record nor a tombstone, and is kept.
+  std::optional<std::string> awaited_target;  // Of a copy that cannot be ordered yet; empty if no worker is suitable.
+  std::optional<double> reported_at;          // When this leader first saw it in an inventory.
+  std::optional<double> surplus_since;        // It has had more copies than its job requires since then.
 };
 
 // A put, or without a value a deletion. Writes are applied in order.

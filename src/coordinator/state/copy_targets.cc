@@ -4,8 +4,10 @@
 #include <cstring>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <unordered_map>
 
+#include "coordinator/state/copy_speeds.h"
 #include "coordinator/state/file_catalog.h"
 
 namespace paulimesh {
@@ -31,6 +33,7 @@ struct TargetRank {
   bool has_low_disk_space = false;
   int domain_copy_count = 0;
   bool may_leave_soon = false;
+  bool is_slow = false;
   int neighbor_copy_count = 0;
   double cost = 1;
 
@@ -45,6 +48,13 @@ uint64_t count_ordered_bytes(const WorkerState& worker, uint64_t size_bytes) {
 
 bool has_low_disk_space(const WorkerState& worker, uint64_t size_bytes) {
   return worker.report.disk_free_bytes / kDiskSpaceFactor < count_ordered_bytes(worker, size_bytes);
+}
+
+// Counts the space of the surplus copies that are about to be deleted as free.
+double estimate_free_bytes(const WorkerState& worker) {
+  auto byte_count = static_cast<double>(worker.report.disk_free_bytes);
+  for (const auto& [name, copy] : worker.copies.surplus_copies) byte_count += static_cast<double>(copy.file.size);
+  return byte_count;
 }
 
 double estimate_copy_cost(const ClusterState& state, const WorkerState& worker, const std::string& job_id,
@@ -63,10 +73,10 @@ bool share_failure_domain(const WorkerState& first, const WorkerState& second) {
   return !domain.empty() && domain == second.get_identity().failure_domain;
 }
 
-WorkerList list_lasting_holders(const FileState& file) {
+WorkerList list_lasting_holders(const std::string& file_name, const FileState& file) {
   WorkerList holders;
-  std::ranges::copy_if(file.holders, std::back_inserter(holders), [](const WorkerState* holder) {
-    return has_working_disk(*holder) && !holder->record.is_draining;
+  std::ranges::copy_if(file.holders, std::back_inserter(holders), [&](const WorkerState* holder) {
+    return has_lasting_copy(*holder, file_name) && !holder->record.is_draining;
   });
   return holders;
 }
@@ -80,7 +90,7 @@ size_t count_distinct_machines(const WorkerList& workers) {
 // All known workers, in the cyclic order of their names in which "n9" precedes "n10".
 class WorkerRing {
  public:
-  explicit WorkerRing(ClusterState& state) : now_(state.now) {
+  explicit WorkerRing(ClusterState& state) : state_(&state) {
     for (auto& [name, worker] : state.workers) workers_.push_back(&worker);
     if (!std::ranges::is_sorted(workers_, precedes_by_name)) std::ranges::sort(workers_, precedes_by_name);
     for (size_t index = 0; index < workers_.size(); ++index) indices_[workers_[index]] = index;
@@ -95,7 +105,8 @@ class WorkerRing {
                                        uint64_t size_bytes) const {
     TargetRank rank{.is_draining = worker.record.is_draining,
                     .has_low_disk_space = has_low_disk_space(worker, size_bytes),
-                    .may_leave_soon = worker.report.is_stopping || worker.stability.excluded_until > now_};
+                    .may_leave_soon = worker.report.is_stopping || worker.stability.excluded_until > state_->now,
+                    .is_slow = is_slow_target(*state_, worker)};
     for (const WorkerState* holder : holders) {
       if (worker.get_identity().failure_domain.empty() || holder->get_identity().failure_domain.empty()) {
         rank.neighbor_copy_count += static_cast<int>(are_neighbors(worker, *holder));
@@ -134,25 +145,26 @@ class WorkerRing {
     return std::min(distance, workers_.size() - distance) <= workers_.size() / 4;
   }
 
-  double now_;
+  const ClusterState* state_;
   std::vector<WorkerState*> workers_;
   std::unordered_map<const WorkerState*, size_t> indices_;
 };
 
 }  // namespace
 
-bool is_in_single_domain(const FileState& file) {
-  const WorkerList holders = list_lasting_holders(file);
+bool is_in_single_domain(const std::string& file_name, const FileState& file) {
+  const WorkerList holders = list_lasting_holders(file_name, file);
   return !holders.empty() && std::ranges::all_of(holders, [&](const WorkerState* holder) {
     return share_failure_domain(*holder, *holders.front());
   });
 }
 
-WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileState& file,
-                                uint64_t size_bytes, const WorkerPredicate& is_suitable) {
-  WorkerList holders = list_lasting_holders(file);
+WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileReference& reference,
+                                const FileState& file, const WorkerPredicate& is_suitable) {
+  const uint64_t size_bytes = reference.size;
+  WorkerList holders = list_lasting_holders(reference.name, file);
   for (const auto& [target, deadline] : file.copy_orders) {
-    if (!target->record.is_draining) holders.push_back(target);
+    if (!target->record.is_draining && !is_copy_delayed(state, *target, reference.name)) holders.push_back(target);
   }
   const bool is_extra_copy = count_distinct_machines(holders) >= record.settings.copy_count;
   const bool prefers_close_target = !is_extra_copy && file.failed_targets.size() >= kMaxDistantFailureCount;
@@ -194,6 +206,20 @@ std::vector<WorkerAddress> choose_initial_targets(ClusterState& state, const std
     machines.insert(target->get_identity().machine);
   }
   return addresses;
+}
+
+WorkerState* choose_surplus_holder(ClusterState& state, const std::vector<WorkerState*>& holders) {
+  const WorkerRing ring(state);
+  return *std::ranges::max_element(holders, {}, [&](const WorkerState* holder) {
+    WorkerList others(holders.begin(), holders.end());
+    std::erase(others, holder);
+    const TargetRank rank = ring.rank_target(*holder, others, 0);
+    const auto same_machine_count = std::ranges::count_if(others, [&](const WorkerState* other) {
+      return other->get_identity().machine == holder->get_identity().machine;
+    });
+    return std::tuple(same_machine_count, rank.domain_copy_count, holder->get_identity().failure_domain.empty(),
+                      rank.neighbor_copy_count, -estimate_free_bytes(*holder));
+  });
 }
 
 }  // namespace paulimesh

@@ -35,8 +35,8 @@ class CopyTargetsTest : public testing::Test {
       WorkerState* source = &state_.workers.at({source_name});
       FileState file;
       file.holders = {source};
-      WorkerState* target =
-          choose_copy_target(state_, record, file, kFileBytes, [&](WorkerState& worker) { return &worker != source; });
+      WorkerState* target = choose_copy_target(state_, record, {"file", kFileBytes}, file,
+                                               [&](WorkerState& worker) { return &worker != source; });
       target->files_to_copy[{source_name}].file.size = kFileBytes;
       target_names += target->get_name();
     }
@@ -56,9 +56,10 @@ class CopyTargetsTest : public testing::Test {
     FileState file;
     for (const char name : holder_names) file.holders.push_back(&state_.workers.at({name}));
     for (const char name : failed_names) file.failed_targets.insert(&state_.workers.at({name}));
-    const WorkerState* target = choose_copy_target(state_, record, file, kFileBytes, [&](WorkerState& worker) {
-      return std::ranges::count(file.holders, &worker) == 0 && !file.failed_targets.contains(&worker);
-    });
+    const WorkerState* target =
+        choose_copy_target(state_, record, {"file", kFileBytes}, file, [&](WorkerState& worker) {
+          return std::ranges::count(file.holders, &worker) == 0 && !file.failed_targets.contains(&worker);
+        });
     return target == nullptr ? "" : target->get_name();
   }
 

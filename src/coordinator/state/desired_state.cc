@@ -106,6 +106,8 @@ DesiredState build_desired_state(ClusterState& state, const WorkerState& worker,
     if (state.jobs.contains(pilot.job_id)) desired.pilots.push_back(pilot);
   }
   add_copy_orders(state, worker, desired);
+  for (const auto& [name, verification] : worker.copies.verifications)
+    desired.files_to_verify.push_back(verification.order);
   std::ranges::copy_n(worker.files_to_delete.begin(), std::min(worker.files_to_delete.size(), kMaxDeletionCount),
                       std::back_inserter(desired.files_to_delete));
   return desired;

@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/state/copy_speeds.h"
+
 namespace paulimesh {
 namespace {
 
@@ -25,10 +27,10 @@ const std::vector<WorkerState*>& list_holders(const ClusterState& state, const s
 }
 
 template <typename Predicate>
-uint32_t count_holder_machines(const std::vector<WorkerState*>& holders, const Predicate& is_counted) {
+uint32_t count_holder_machines(const ClusterState& state, const std::string& file_name, const Predicate& is_counted) {
   std::set<std::string_view> machines;
-  for (const WorkerState* holder : holders) {
-    if (has_working_disk(*holder) && is_counted(*holder)) machines.insert(holder->get_identity().machine);
+  for (const WorkerState* holder : list_holders(state, file_name)) {
+    if (has_lasting_copy(*holder, file_name) && is_counted(*holder)) machines.insert(holder->get_identity().machine);
   }
   return machines.size();
 }
@@ -38,6 +40,28 @@ FileState& edit_file(ClusterState& state, const std::string& file_name) {
   const std::string job_id = get_file_job_id(state, file_name);
   state.jobs_with_changed_files.insert(job_id);
   return state.files[job_id][file_name];
+}
+
+bool may_delete_copy(const WorkerState& holder, const std::string& file_name) {
+  const auto surplus = holder.copies.surplus_copies.find(file_name);
+  return holder.files_to_delete.contains(file_name) ||
+         (surplus != holder.copies.surplus_copies.end() && surplus->second.phase == SurplusPhase::kWithdrawn);
+}
+
+void apply_verifications(ClusterState& state, WorkerState& worker) {
+  WorkerCopies& copies = worker.copies;
+  for (const auto& [name, number] : worker.report.verified_files) {
+    const auto entry = copies.verifications.find(name);
+    if (entry == copies.verifications.end() || entry->second.order.number != number || entry->second.is_confirmed)
+      continue;
+    entry->second.is_confirmed = true;
+    state.jobs_with_changed_files.insert(get_file_job_id(state, name));
+    // The order to delete this copy was withdrawn in time.
+    if (copies.surplus_copies.erase(name) > 0) {
+      copies.verifications.erase(entry);
+      mark_worker_changed(state, worker);
+    }
+  }
 }
 
 }  // namespace
@@ -76,10 +100,12 @@ std::vector<std::string> list_unknown_files(const ClusterState& state, const std
 void add_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   if (!worker.is_up || get_file_job_id(state, file_name).empty() || !worker.file_names.insert(file_name).second) return;
   FileState& file = edit_file(state, file_name);
+  record_completed_copy(state, worker, file_name, file);
   if (file.copy_orders.erase(&worker) > 0 && has_only_unreachable_holders(state, worker, file)) {
     for (const WorkerState* holder : file.holders) worker.links.unreachable_times.erase(holder->get_name());
   }
   file.holders.push_back(&worker);
+  if (!file.reported_at) file.reported_at = state.now;
   file.copy_failures.clear();
   if (worker.files_to_copy.erase(file_name) > 0) mark_worker_changed(state, worker);
 }
@@ -87,7 +113,8 @@ void add_holder(ClusterState& state, WorkerState& worker, const std::string& fil
 void remove_holder(ClusterState& state, WorkerState& worker, const std::string& file_name) {
   // The desired state lists a limited number of deletions, so the next ones have to be sent.
   const bool was_ordered = worker.files_to_delete.erase(file_name) > 0;
-  if (was_ordered) mark_worker_changed(state, worker);
+  if (worker.copies.verifications.erase(file_name) > 0 || was_ordered) mark_worker_changed(state, worker);
+  worker.copies.surplus_copies.erase(file_name);
   if (worker.file_names.erase(file_name) == 0) return;
   std::erase(edit_file(state, file_name).holders, &worker);
   if (!was_ordered) state.has_counted_copies = false;
@@ -100,10 +127,15 @@ void clear_inventory(ClusterState& state, WorkerState& worker) {
   worker.file_names.clear();
   worker.files_to_copy.clear();
   worker.files_to_delete.clear();
+  worker.copies.slow_until = std::exchange(worker.copies, {}).slow_until;
 }
 
 bool has_working_disk(const WorkerState& worker) {
   return !worker.report.is_disk_hung && !worker.report.is_disk_failed;
+}
+
+bool has_lasting_copy(const WorkerState& holder, const std::string& file_name) {
+  return has_working_disk(holder) && !may_delete_copy(holder, file_name);
 }
 
 void recount_files(ClusterState& state, const WorkerState& worker) {
@@ -114,7 +146,7 @@ void recount_files(ClusterState& state, const WorkerState& worker) {
 FileLocation locate_file(const ClusterState& state, const FileReference& file) {
   std::vector<WorkerState*> holders = list_holders(state, file.name);
   std::ranges::stable_partition(holders, [&](const WorkerState* holder) {
-    return holder->isolated_until <= state.now && !holder->report.is_stopping;
+    return holder->isolated_until <= state.now && !holder->report.is_stopping && !may_delete_copy(*holder, file.name);
   });
   FileLocation location{.file = file, .holders = {}};
   for (const WorkerState* holder : holders) location.holders.push_back(holder->get_identity().worker);
@@ -122,14 +154,14 @@ FileLocation locate_file(const ClusterState& state, const FileReference& file) {
 }
 
 uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers) {
-  const std::vector<WorkerState*>& holders = list_holders(state, file_name);
-  const uint32_t count = count_holder_machines(
-      holders, [&](const WorkerState& holder) { return includes_draining_workers || !holder.record.is_draining; });
-  return count == 0 && includes_draining_workers && !holders.empty() ? 1 : count;
+  const uint32_t count = count_holder_machines(state, file_name, [&](const WorkerState& holder) {
+    return includes_draining_workers || !holder.record.is_draining;
+  });
+  return count == 0 && includes_draining_workers && !list_holders(state, file_name).empty() ? 1 : count;
 }
 
 uint32_t count_verified_copies(const ClusterState& state, const std::string& file_name) {
-  return count_holder_machines(list_holders(state, file_name), [](const WorkerState& holder) {
+  return count_holder_machines(state, file_name, [](const WorkerState& holder) {
     return !holder.record.is_draining && holder.report.unverified_file_count == 0;
   });
 }
@@ -155,6 +187,8 @@ bool has_only_unreachable_holders(const ClusterState& state, const WorkerState& 
 }
 
 void apply_copy_progress(ClusterState& state, WorkerState& worker) {
+  apply_verifications(state, worker);
+  update_copy_speed(state, worker);
   for (const std::string& name : worker.report.unreachable_peers) worker.links.unreachable_times[name] = state.now;
   for (const auto& [name, byte_count] : worker.report.copied_bytes) {
     if (!worker.files_to_copy.contains(name)) continue;

@@ -28,13 +28,15 @@ void remove_holder(ClusterState& state, WorkerState& worker, const std::string& 
 // Forgets the worker's files and the orders to copy and delete files.
 void clear_inventory(ClusterState& state, WorkerState& worker);
 
-// Isolated holders come last.
+// Isolated holders, and those that may delete their copy, come last.
 FileLocation locate_file(const ClusterState& state, const FileReference& file);
 // Whether the worker's files count as copies. Those on a hung or failed disk are only tried as sources.
 bool has_working_disk(const WorkerState& worker);
+// Whether the holder's copy counts: its disk works, and no order to delete the copy can be under way.
+bool has_lasting_copy(const WorkerState& holder, const std::string& file_name);
 // Has the copies of the worker's files counted again.
 void recount_files(ClusterState& state, const WorkerState& worker);
-// Returns the number of different machines on which live workers have the file on working disks; with
+// Returns the number of different machines on which live workers have lasting copies of the file; with
 // `includes_draining_workers`, at least 1 if any live worker has it.
 uint32_t count_copies(const ClusterState& state, const std::string& file_name, bool includes_draining_workers = true);
 // Counts only the workers that are not draining and have verified their files.
@@ -49,7 +51,8 @@ bool is_being_copied(const ClusterState& state, const std::string& file_name);
 std::vector<std::string> list_copy_failures(const ClusterState& state, const std::string& file_name);
 // Whether `target` has recently failed to reach each of the file's holders.
 bool has_only_unreachable_holders(const ClusterState& state, const WorkerState& target, const FileState& file);
-// Extends the deadlines of the copies that the worker's report lists, and records its unreachable peers.
+// Extends the deadlines of the copies that the worker's report lists, and records its unreachable peers and its
+// verifications.
 void apply_copy_progress(ClusterState& state, WorkerState& worker);
 
 // Keeps a file from deletion while `reader_id` reads it. Several readers may pin one file.

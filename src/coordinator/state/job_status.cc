@@ -7,6 +7,7 @@
 #include "coordinator/state/attempts.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/disk_pressure.h"
+#include "coordinator/state/drain_messages.h"
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/lost_data.h"
 #include "coordinator/state/replication.h"
@@ -176,6 +177,13 @@ const char* get_worker_state_name(const ClusterState& state, const WorkerState& 
   return worker.isolated_until > state.now ? "isolated" : "up";
 }
 
+std::string describe_worker(const ClusterState& state, const WorkerState& worker) {
+  const std::string fault =
+      worker.is_up && worker.report.disk_error.empty() ? describe_isolation(state, worker) : worker.report.disk_error;
+  const std::string drain = describe_drain(state, worker);
+  return fault + (fault.empty() || drain.empty() ? "" : "; ") + drain;
+}
+
 }  // namespace
 
 JobState get_job_state(const ClusterState& state, const JobRecord& record) {
@@ -242,8 +250,7 @@ nlohmann::json build_cluster_status(const ClusterState& state) {
     entry["incarnation"] = worker.incarnation;
     entry["arithmetic_version"] = identity.arithmetic_version;
     entry["state"] = get_worker_state_name(state, worker);
-    entry["message"] =
-        worker.is_up && worker.report.disk_error.empty() ? describe_isolation(state, worker) : worker.report.disk_error;
+    entry["message"] = describe_worker(state, worker);
     entry["thread_count"] = identity.thread_count;
     entry["used_thread_count"] = attempt_and_thread_counts[&worker].second;
     entry["memory_bytes"] = identity.memory_bytes;

@@ -6,12 +6,14 @@
 #include <fmt/format.h>
 
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/copy_speeds.h"
 #include "coordinator/state/copy_targets.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/isolation.h"
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/previous_result.h"
 #include "coordinator/state/series_states.h"
+#include "coordinator/state/surplus_copies.h"
 #include "coordinator/state/tombstones.h"
 #include "coordinator/state/unique_numbers.h"
 #include "protocol/file_names.h"
@@ -23,16 +25,34 @@ constexpr size_t kMaxJobCountPerUpdate = 500;
 constexpr size_t kMaxBackgroundCopyCount = 128;  // For each target, of files that a record names.
 // That limit for files on unreachable holders. A worker runs three repairs at a time, so others do not wait for these.
 constexpr size_t kMaxFailingCopyCount = 2;
+// If this many further targets of a file were delayed too, its source is presumably slow.
+constexpr size_t kMaxCompetingCopyCount = 4;
+constexpr uint64_t kAmpleSpaceFactor = 3;
 constexpr double kRepairIntervalSeconds = 0.5;
 // The deadline of a copy whose worker is of an earlier release, and reports no progress.
 constexpr double kMinCopyBytesPerSecond = 2e6;
+// A worker of a release before 0.5.0 discards its copy if the reference has only a name.
+constexpr uint32_t kMinCopyByNameArithmeticVersion = 6;
 
 struct JobFiles {
   std::map<std::string, FileReference> replicated;
   std::set<std::string> unconfirmed;  // Those of `replicated` that no record names.
   std::set<std::string> retained;     // Results that are about to be put in a batch.
+  std::set<std::string> restored;     // Those that a starting attempt reads, from the holders in its plan.
   std::vector<const ActiveAttempt*> attempts;
 };
+
+void add_restored_files(const ActiveAttempt& attempt, JobFiles& files) {
+  const auto is_starting = [](const MemberState& member) {
+    return !member.report || member.report->phase == AttemptPhase::kStarting;
+  };
+  if (std::ranges::none_of(attempt.members, is_starting)) return;
+  const AttemptPlan& plan = *attempt.plan;
+  if (plan.series_state) files.restored.insert(plan.series_state->file.name);
+  if (!plan.checkpoint) return;
+  files.restored.insert(plan.checkpoint->state_file.file.name);
+  for (const FileLocation& location : plan.checkpoint->term_files) files.restored.insert(location.file.name);
+}
 
 JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   JobFiles files;
@@ -43,7 +63,8 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   const auto job = state.jobs.find(job_id);
   if (job == state.jobs.end()) return files;
   for (const FileReference* blob : list_blobs(job->second.record)) {
-    if (!is_inline(*blob)) add_file(*blob);
+    // A damaged record has an empty reference.
+    if (!is_inline(*blob) && !blob->name.empty()) add_file(*blob);
   }
   for (const std::string& record_id : list_manifest_ids(state, job_id)) {
     for (const auto& [index, checkpoint] : state.checkpoints.at(record_id))
@@ -69,6 +90,7 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
     if (run.pending_checkpoint) std::ranges::for_each(run.pending_checkpoint->files, add_file);
     if (run.attempt_id == 0) continue;
     files.attempts.push_back(&state.attempts.at(run.attempt_id));
+    add_restored_files(*files.attempts.back(), files);
     for (const auto& [step_index, parts] : files.attempts.back()->parts) {
       for (const auto& [part_index, part] : parts) {
         if (!part.term_file.name.empty()) add_file(part.term_file);
@@ -79,20 +101,50 @@ JobFiles list_job_files(ClusterState& state, const std::string& job_id) {
   return files;
 }
 
+// A member writes its results one after the other, and reports only the last.
+bool is_superseded_result(const ClusterState& state, const ActiveAttempt& attempt, const std::string& name,
+                          const FileState& file) {
+  const auto is_reporter = [&](const MemberState& member) {
+    return member.report && member.report->result_file && member.report->result_file->file.name == name;
+  };
+  if (std::ranges::any_of(attempt.members, is_reporter)) return false;
+  const AttemptPlan& plan = *attempt.plan;
+  const auto& partial_files = state.active_jobs.at(plan.job_id).results.partial_files;
+  const auto latest = partial_files.find(plan.run_index);
+  if (latest == partial_files.end() || !latest->second.file.name.starts_with(plan.file_prefix)) return false;
+  const FileState& latest_file = state.files.at(plan.job_id).at(latest->second.file.name);
+  return !file.holders.empty() && !latest_file.holders.empty() && file.holders.front() == latest_file.holders.front() &&
+         file.reported_at < latest_file.reported_at;
+}
+
 // Whether the file may belong to a save of `attempt` that has yet to be reported. A new leader gets no reports of the
 // saves before the committed one.
-bool may_be_in_progress(const ClusterState& state, const ActiveAttempt& attempt, const std::string& name) {
+bool may_be_in_progress(const ClusterState& state, const ActiveAttempt& attempt, const std::string& name,
+                        const FileState& file) {
   const AttemptPlan& plan = *attempt.plan;
   if (!name.starts_with(plan.file_prefix) || attempt.reported_files.contains(name)) return false;
+  if (name.ends_with(kRunResultExtension)) return !is_superseded_result(state, attempt, name, file);
   const CheckpointRecord* committed = find_checkpoint(state, plan.job_id, plan.run_index);
   const auto step_index = parse_intermediate_step(std::string_view(name).substr(plan.file_prefix.size()));
   return committed == nullptr || !step_index || *step_index >= committed->step_index;
 }
 
+// Returns the holders that may still report the file. A member writes only to its own disk, and reports nothing after
+// it has left.
+std::set<const WorkerState*> list_possible_writers(const ClusterState& state, const JobFiles& files,
+                                                   const std::string& name, const FileState& file) {
+  std::set<const WorkerState*> writers;
+  for (const ActiveAttempt* attempt : files.attempts) {
+    if (!may_be_in_progress(state, *attempt, name, file)) continue;
+    std::ranges::copy_if(file.holders, std::inserter(writers, writers.end()), [&](const WorkerState* holder) {
+      return holder->attempt_ids.contains(attempt->plan->attempt_id);
+    });
+  }
+  return writers;
+}
+
 bool is_garbage(const ClusterState& state, const JobFiles& files, const std::string& name) {
-  return !files.replicated.contains(name) && !files.retained.contains(name) && !is_pinned(state, name) &&
-         std::ranges::none_of(files.attempts,
-                              [&](const ActiveAttempt* attempt) { return may_be_in_progress(state, *attempt, name); });
+  return !files.replicated.contains(name) && !files.retained.contains(name) && !is_pinned(state, name);
 }
 
 bool is_unknown_file(const ClusterState& state, const std::string& name) {
@@ -151,11 +203,34 @@ void add_copy_order(ClusterState& state, const FileLocation& location, FileState
   mark_worker_changed(state, target);
 }
 
+// Gives a file whose copies are all delayed one further target. If that is delayed too, it yields to the next.
+void order_competing_copy(ClusterState& state, const FileLocation& location, FileState& file, const JobRecord& record,
+                          const WorkerPredicate& is_suitable) {
+  const FileReference& reference = location.file;
+  const auto is_delayed = [&](const auto& order) { return is_copy_delayed(state, *order.first, reference.name); };
+  if (file.copy_orders.empty() || !file.copy_failures.empty() || !std::ranges::all_of(file.copy_orders, is_delayed))
+    return;
+  if (count_copies(state, reference.name, false) + file.copy_orders.size() > record.settings.copy_count) {
+    WorkerState* last_target = std::ranges::max_element(file.copy_orders, {}, [&](const auto& order) {
+                                 return order.first->copies.transfers.at(reference.name).started_at;
+                               })->first;
+    file.failed_targets.insert(last_target);
+    file.copy_orders.erase(last_target);
+    cancel_copy(state, reference.name, *last_target);
+  }
+  if (file.failed_targets.size() >= kMaxCompetingCopyCount) return;
+  WorkerState* target = choose_copy_target(state, record, reference, file, [&](WorkerState& worker) {
+    return !worker.copies.speed.is_low && !is_slow_target(state, worker) &&
+           worker.files_to_copy.size() < kMaxBackgroundCopyCount &&
+           can_store(state, worker, kAmpleSpaceFactor * reference.size) && is_suitable(worker);
+  });
+  if (target != nullptr) add_copy_order(state, location, file, *target);
+}
+
 void order_copies(ClusterState& state, const FileReference& reference, FileState& file, const JobRecord& record,
                   bool is_repair) {
-  // A worker of an earlier release discards its copy if the reference has only a name.
   const auto is_compatible = [&](const WorkerState* worker) {
-    return !reference.has_only_name() || worker->get_identity().arithmetic_version == kArithmeticVersion;
+    return !reference.has_only_name() || worker->get_identity().arithmetic_version >= kMinCopyByNameArithmeticVersion;
   };
   FileLocation location = locate_file(state, reference);
   std::erase_if(location.holders,
@@ -163,7 +238,7 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
   std::set<std::string_view> machines;  // Those that have a copy, or are getting one.
   std::set<std::string_view> non_draining_machines;
   const auto add_machine = [&](const WorkerState* worker) {
-    if (!has_working_disk(*worker)) return;
+    if (!has_lasting_copy(*worker, reference.name)) return;
     machines.insert(worker->get_identity().machine);
     if (!worker->record.is_draining) non_draining_machines.insert(worker->get_identity().machine);
   };
@@ -174,7 +249,7 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
                                                                 is_indispensable(state, worker)
                                                           : !non_draining_machines.contains(machine);
     return is_new_machine && is_compatible(&worker) && can_store(state, worker, reference.size) &&
-           !file.failed_targets.contains(&worker) && !worker.files_to_delete.contains(reference.name) &&
+           !file.failed_targets.contains(&worker) && !worker.file_names.contains(reference.name) &&
            can_reach_holder(worker, file) &&
            !(is_repair && worker.files_to_copy.size() >= kMaxFailingCopyCount &&
              has_only_unreachable_holders(state, worker, file));
@@ -202,40 +277,46 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
     add_machine(&target);
     ++order;
   }
+  if (location.holders.empty()) file.awaited_target = "";
   while (!location.holders.empty() && (non_draining_machines.size() < record.settings.copy_count ||
-                                       (file.copy_orders.empty() && is_in_single_domain(file)))) {
-    WorkerState* target = choose_copy_target(state, record, file, reference.size, is_suitable);
+                                       (file.copy_orders.empty() && is_in_single_domain(reference.name, file)))) {
+    WorkerState* target = choose_copy_target(state, record, reference, file, is_suitable);
     if (target == nullptr && !file.failed_targets.empty()) {
       file.failed_targets.clear();
       continue;
     }
-    if (target == nullptr || (is_repair && target->files_to_copy.size() >= kMaxBackgroundCopyCount)) break;
+    if (target == nullptr || (is_repair && target->files_to_copy.size() >= kMaxBackgroundCopyCount)) {
+      file.awaited_target = target == nullptr ? "" : target->get_name();
+      break;
+    }
     add_copy_order(state, location, file, *target);
     add_machine(target);
   }
+  if (!location.holders.empty() && count_copies(state, reference.name, false) < record.settings.copy_count)
+    order_competing_copy(state, location, file, record, is_suitable);
 }
 
-// Moves a file of an active job's saved layer off the full disks that have it, if others have ample space. A copy is
-// deleted only while `copy_count` others are verified. Returns whether a full disk still has to keep it.
+// Copies a file of an active job's saved layer to disks with ample space, until its copies on full disks are surplus.
+// Returns whether a full disk still has to keep it.
 bool move_off_full_disks(ClusterState& state, const FileReference& reference, FileState& file,
                          const JobRecord& record) {
-  constexpr uint64_t kAmpleSpaceFactor = 3;
   const auto is_lasting = [&](const WorkerState& worker) {
-    return is_usable(state, worker) && has_working_disk(worker) && !worker.disk_pressure.is_full &&
-           !worker.files_to_delete.contains(reference.name);
+    return is_usable(state, worker) && can_retain_copy(state, worker) && !worker.disk_pressure.is_full &&
+           has_lasting_copy(worker, reference.name);
   };
   std::vector<WorkerState*> full_holders;
   std::set<std::string_view> machines;
   for (WorkerState* holder : file.holders) {
     if (holder->disk_pressure.is_full) full_holders.push_back(holder);
-    if (is_lasting(*holder) && holder->report.unverified_file_count == 0)
-      machines.insert(holder->get_identity().machine);
+    if (is_lasting(*holder)) machines.insert(holder->get_identity().machine);
   }
-  if (full_holders.empty() || !is_active(record.state) || !is_intermediate_file(reference.name)) return false;
-  const bool has_other_copies = machines.size() >= std::max(record.settings.copy_count, 2U);
-  if (!has_other_copies) order_copies(state, reference, file, record, true);
-  if (!has_other_copies && file.copy_orders.empty()) {
-    WorkerState* target = choose_copy_target(state, record, file, reference.size, [&](WorkerState& worker) {
+  if (full_holders.empty() || !yields_disk_space(record, reference.name) ||
+      machines.size() >= std::max(record.settings.copy_count, 2U)) {
+    return false;
+  }
+  order_copies(state, reference, file, record, true);
+  if (file.copy_orders.empty()) {
+    WorkerState* target = choose_copy_target(state, record, reference, file, [&](WorkerState& worker) {
       return is_lasting(worker) && !machines.contains(worker.get_identity().machine) &&
              !worker.file_names.contains(reference.name) && !file.failed_targets.contains(&worker) &&
              can_store(state, worker, kAmpleSpaceFactor * reference.size) && can_reach_holder(worker, file);
@@ -244,11 +325,9 @@ bool move_off_full_disks(ClusterState& state, const FileReference& reference, Fi
     add_copy_order(state, locate_file(state, reference), file, *target);
   }
   for (WorkerState* holder : full_holders) {
-    const bool is_deleted = has_other_copies && holder->files_to_delete.insert(reference.name).second;
-    if (is_deleted) mark_worker_changed(state, *holder);
-    if (is_deleted || is_being_copied(state, reference.name)) holder->disk_pressure.relieved_at = state.now;
+    if (is_being_copied(state, reference.name)) holder->disk_pressure.relieved_at = state.now;
   }
-  return !has_other_copies;
+  return true;
 }
 
 // Returns false if the job has to be looked at again, since a deletion depends on a write that is not durable yet.
@@ -266,12 +345,20 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
   const auto job_files = state.files.try_emplace(job_id).first;
   for (const auto& [name, reference] : files.replicated) job_files->second.try_emplace(name);
   for (auto& [name, file] : job_files->second) {
-    if (const auto reference = files.replicated.find(name); reference != files.replicated.end()) {
+    file.awaited_target = std::nullopt;
+    const auto reference = files.replicated.find(name);
+    const bool is_repair = reference != files.replicated.end() && !files.unconfirmed.contains(name);
+    if (!is_repair) {
+      cancel_surplus_removal(state, name, file);
+    } else if (remove_surplus_copies(state, reference->second, file, job->second.record,
+                                     files.restored.contains(name) || is_pinned(state, name))) {
+      state.jobs_with_missing_copies.insert(job_id);
+    }
+    if (reference != files.replicated.end()) {
       file.is_unknown = false;
       const uint32_t copy_count = count_copies(state, name, false);
       const uint32_t expected_count = job->second.record.settings.copy_count;
-      const bool is_repair = !files.unconfirmed.contains(name);
-      const bool needs_other_domain = is_repair && is_in_single_domain(file);
+      const bool needs_other_domain = is_repair && is_in_single_domain(name, file);
       if (needs_other_domain) state.single_domain_jobs.insert(job_id);
       if (copy_count < expected_count || needs_other_domain) {
         if (is_repair && copy_count < std::max(count_remaining_machines(state, expected_count), 2U)) {
@@ -287,9 +374,13 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
       }
     } else if (is_durable && state.has_loaded_finished_jobs && is_garbage(state, files, name)) {
       // Until all records are read, the file's manifest may be stored under a damaged key.
-      file.is_unknown = !is_deletable(state, name);
+      const bool needs_tombstone = !is_deletable(state, name);
+      const std::set<const WorkerState*> writers = list_possible_writers(state, files, name, file);
+      file.is_unknown = needs_tombstone && writers.empty();
+      // No change of a file shows that a member has left.
+      if (!writers.empty()) state.jobs_with_missing_copies.insert(job_id);
       // The missing writes may name it, so it leaves a draining worker like any other file.
-      if (file.is_unknown && is_of_incomplete_term(state, name) && count_copies(state, name, false) < 2 &&
+      if (needs_tombstone && is_of_incomplete_term(state, name) && count_copies(state, name, false) < 2 &&
           std::ranges::any_of(file.holders, [](const WorkerState* holder) { return holder->record.is_draining; })) {
         JobRecord record;
         record.id = job_id;
@@ -298,8 +389,9 @@ bool reconcile_job_files(ClusterState& state, const std::string& job_id) {
         continue;
       }
       for (WorkerState* holder : file.holders) {
-        if (file.is_unknown || state.catalog.is_behind()) break;
-        if (holder->files_to_delete.insert(name).second) mark_worker_changed(state, *holder);
+        if (needs_tombstone || state.catalog.is_behind()) break;
+        if (!writers.contains(holder) && holder->files_to_delete.insert(name).second)
+          mark_worker_changed(state, *holder);
       }
     }
     for (const auto& [target, deadline] : file.copy_orders) cancel_copy(state, name, *target);
@@ -370,15 +462,21 @@ bool is_indispensable(const ClusterState& state, const WorkerState& worker) {
   return count_remaining_machines(state, 2) < 2 && !is_drained(state, worker);
 }
 
+const std::string* find_undrained_file(const ClusterState& state, const WorkerState& worker) {
+  const uint32_t copy_count = get_required_copy_count(state, 2);
+  const auto file_name = std::ranges::find_if_not(worker.file_names, [&](const std::string& name) {
+    const bool is_superseded = worker.files_to_delete.contains(name) && !worker.copies.surplus_copies.contains(name);
+    return count_verified_copies(state, name) >= copy_count || is_superseded ||
+           (is_unknown_file(state, name) && !is_of_incomplete_term(state, name));
+  });
+  return file_name == worker.file_names.end() ? nullptr : &*file_name;
+}
+
 bool is_drained(const ClusterState& state, const WorkerState& worker) {
   if (!worker.attempt_ids.empty() || !worker.files_to_copy.empty() || state.adoption_deadline) return false;
   // A file that it cannot read at present may be one of the last copies.
   if (worker.report.unreadable_file_count > 0 && count_under_replicated_jobs(state) != 0) return false;
-  const uint32_t copy_count = get_required_copy_count(state, 2);
-  return std::ranges::all_of(worker.file_names, [&](const std::string& name) {
-    return count_verified_copies(state, name) >= copy_count ||
-           (is_unknown_file(state, name) && !is_of_incomplete_term(state, name));
-  });
+  return find_undrained_file(state, worker) == nullptr;
 }
 
 }  // namespace paulimesh

@@ -28,6 +28,8 @@ std::optional<size_t> count_under_replicated_jobs(const ClusterState& state);
 // Whether a draining worker is not drained, and cannot become so since fewer than two other machines remain. No other
 // draining worker gets a file: it may be removed at any time.
 bool is_indispensable(const ClusterState& state, const WorkerState& worker);
+// Returns the name of a file that the draining worker has to keep, or null.
+const std::string* find_undrained_file(const ClusterState& state, const WorkerState& worker);
 // Whether a draining worker runs nothing, and all its files have enough verified copies on other workers.
 bool is_drained(const ClusterState& state, const WorkerState& worker);
 

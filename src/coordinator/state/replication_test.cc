@@ -160,6 +160,73 @@ TEST_F(ReplicationTest, TheFilesOfADamagedJobAreCopiedAgain) {
   EXPECT_EQ(cluster.count_files(), file_count);
 }
 
+TEST_F(ReplicationTest, AJobWithoutAnIntactRecordLacksNoCopy) {
+  store_operator();
+  JobRecord& record = cluster.state.jobs.at(job_id).record;
+  record.is_damaged = true;
+  record.input = {};
+  mark_job_written(cluster.state, job_id);
+  cluster.advance_time(2);
+  EXPECT_EQ(get_count(), 0);
+}
+
+TEST_F(ReplicationTest, ADrainSaysThatNoDiskHasSpace) {
+  store_operator();
+  const std::string name = list_holder_names().front();
+  for (auto& [worker_name, worker] : cluster.workers) worker.disk_bytes = 1000;
+  cluster.advance_time(1);
+  set_worker_draining(cluster.state, name, true);
+  cluster.advance_time(5);
+  const nlohmann::json status = build_cluster_status(cluster.state).at("workers").at(std::stoul(name.substr(1)));
+  EXPECT_EQ(status.at("state"), "draining");
+  EXPECT_THAT(status.at("message").get<std::string>(),
+              HasSubstr("waiting for a file of job " + job_id + ": no other worker can store it"));
+}
+
+class UnreportedFileTest : public ReplicationTest {
+ protected:
+  void SetUp() override {
+    SimulatedJob job{.thread_seconds = 1000, .step_count = 10'000, .save_interval_seconds = 1000};
+    job.settings.worker_count = 1;
+    job_id = cluster.submit_job(job);
+    cluster.advance_time(5);
+    plan = *cluster.state.attempts.begin()->second.plan;
+    member_name = plan.members.front().worker.name;
+  }
+
+  std::string write_file(const std::string& worker_name, const std::string& suffix) {
+    cluster.workers.at(worker_name).files.insert(plan.file_prefix + suffix);
+    cluster.advance_time(2);
+    return plan.file_prefix + suffix;
+  }
+
+  AttemptPlan plan;
+  std::string member_name;
+};
+
+TEST_F(UnreportedFileTest, ItDoesNotDelayTheDrainOfAMemberThatHasLeft) {
+  const std::string file_name = write_file(member_name, "a.result");
+  EXPECT_TRUE(cluster.workers.at(member_name).files.contains(file_name));
+  set_worker_draining(cluster.state, member_name, true);
+  EXPECT_TRUE(cluster.run_until([&] { return is_drained(cluster.state, cluster.state.workers.at(member_name)); }, 20));
+  EXPECT_TRUE(cluster.state.attempts.contains(plan.attempt_id));
+}
+
+TEST_F(UnreportedFileTest, OnlyAMemberKeepsIt) {
+  write_file(member_name, "e1-s1-r0-a-intermediate.terms");
+  write_file(member_name == "w0" ? "w1" : "w0", "e1-s1-r0-a-intermediate.terms");
+  EXPECT_THAT(list_holder_names(), ElementsAre(member_name));
+}
+
+TEST_F(UnreportedFileTest, AResultIsDeletedOnceALaterOneIsReported) {
+  write_file(member_name, "c.result");
+  const std::string reported_name = write_file(member_name, "b.result");
+  const std::string later_name = write_file(member_name, "a.result");
+  cluster.state.active_jobs.at(job_id).results.partial_files[0].file = {reported_name, 1};
+  cluster.advance_time(2);
+  EXPECT_THAT(cluster.workers.at(member_name).files, ElementsAre(later_name, reported_name));
+}
+
 TEST_F(ReplicationTest, AnOutdatedRegistrationOpensNoSession) {
   cluster.kill_worker("w0");
   cluster.advance_time(10);
@@ -184,12 +251,14 @@ TEST_F(ReplicationTest, ACopyInProgressHasNoDeadline) {
       worker.base_report.copied_bytes[file_name] = 1;
     }
   }
+  const auto has_lost_order = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.base_report.copied_bytes, [&](const auto& progress) {
+      return !cluster.state.workers.at(entry.first).files_to_copy.contains(progress.first);
+    });
+  };
   const auto has_changed = [&] {
     return cluster.get_status(job_id).state != JobState::kRunning ||
-           std::ranges::any_of(cluster.workers, [&](const auto& entry) {
-             return entry.second.base_report.copied_bytes.size() !=
-                    cluster.state.workers.at(entry.first).files_to_copy.size();
-           });
+           std::ranges::any_of(cluster.workers, has_lost_order);
   };
   EXPECT_FALSE(cluster.run_until(has_changed, 300));
   EXPECT_EQ(get_count(), 0);

@@ -85,10 +85,14 @@ struct SimulatedWorker {
   uint64_t disk_bytes = UINT64_MAX;
   bool receives_orders = true;
   bool sends_files = true;
-  WorkerReport base_report;  // Each heartbeat starts from it.
+  double received_bytes_per_second = HUGE_VAL;  // Shared by its copies.
+  std::map<std::string, double> copied_bytes;   // Of the ordered copies, if that rate is finite.
+  WorkerReport base_report;                     // Each heartbeat starts from it.
   bool has_applied_state = false;
   uint64_t incarnation = 0;
   std::set<std::string> files;
+  std::set<std::string> damaged_files;  // Those of `files` that a read would discard.
+  std::map<std::string, uint64_t> verified_files;
   std::set<std::string> reported_files;
   std::map<std::string, bool> file_changes;  // Those that no reply has confirmed.
   uint64_t pending_sequence_number = 0;      // Of the heartbeat that awaits its reply.
@@ -169,6 +173,7 @@ class SimulatedCluster {
   void apply_desired_state(SimulatedWorker& worker, const DesiredState& desired);
   bool restore_run(Run& run, const CheckpointSource& checkpoint);
   void commit_writes();
+  void advance_copies(SimulatedWorker& worker);
   void advance_run(Run& run);
   void compute_step(Run& run, double speed);
   void add_transfer_time(Run& run, double term_fraction, double bytes_per_second);

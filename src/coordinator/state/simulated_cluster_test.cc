@@ -68,6 +68,8 @@ void SimulatedCluster::kill_worker(const std::string& name) {
   worker.applied_version = {};
   worker.pending_sequence_number = 0;
   worker.pilots.clear();
+  worker.verified_files.clear();
+  worker.copied_bytes.clear();
   worker.orders.clear();
   worker.reports.clear();
 }
@@ -167,6 +169,7 @@ void SimulatedCluster::run_tick() {
   state.changed_workers.clear();
   while (!messages_.empty() && messages_.begin()->first <= state.now) messages_.extract(messages_.begin()).mapped()();
   for (auto& [name, worker] : workers) {
+    advance_copies(worker);
     if (worker.is_alive && (worker.pending_sequence_number == 0 || state.now > worker.heartbeat_deadline))
       send_heartbeat(worker);
     if (worker.is_alive) send_desired_state(worker);
@@ -189,6 +192,15 @@ void SimulatedCluster::commit_writes() {
     if (write.value) etcd[write.key] = *write.value;
   }
   state.durable_write_count = state.write_count;
+}
+
+void SimulatedCluster::advance_copies(SimulatedWorker& worker) {
+  for (auto& [name, byte_count] : worker.copied_bytes) {
+    byte_count +=
+        worker.received_bytes_per_second * kSimulatedTickSeconds / static_cast<double>(worker.copied_bytes.size());
+    if (byte_count >= static_cast<double>(file_contents.at(name).size_bytes)) worker.files.insert(name);
+  }
+  std::erase_if(worker.copied_bytes, [&](const auto& entry) { return worker.files.contains(entry.first); });
 }
 
 void SimulatedCluster::send_message(const std::function<void()>& deliver) {
@@ -227,6 +239,9 @@ void SimulatedCluster::send_heartbeat(SimulatedWorker& worker) {
   }
   heartbeat.report.disk_free_bytes = count_free_bytes(worker);
   heartbeat.report.disk_error = worker.has_disk_error ? "No space left on device" : "";
+  for (const auto& [name, byte_count] : worker.copied_bytes)
+    heartbeat.report.copied_bytes[name] = static_cast<uint64_t>(byte_count);
+  heartbeat.report.verified_files = worker.verified_files;
   heartbeat.report.unreachable_peers = worker.unreachable_peers;
   worker.ended_attempts.add_reports(worker.orders, heartbeat.report.attempts);
   worker.ended_attempts.fill_heartbeat(heartbeat);
@@ -281,7 +296,17 @@ void SimulatedCluster::apply_desired_state(SimulatedWorker& worker, const Desire
         .plan = order.plan, .job = jobs.at(order.plan.job_id).select_run(order.plan.run_index), .saved_at = -1};
   }
   for (const std::string& name : desired.files_to_delete) worker.files.erase(name);
+  worker.verified_files.clear();
+  for (const auto& [file, number] : desired.files_to_verify) {
+    if (worker.damaged_files.erase(file.name) > 0) worker.files.erase(file.name);
+    if (worker.files.contains(file.name)) worker.verified_files[file.name] = number;
+  }
+  auto previously_copied_bytes = std::exchange(worker.copied_bytes, {});
   for (const FileLocation& location : desired.files_to_copy) {
+    if (std::isfinite(worker.received_bytes_per_second)) {
+      worker.copied_bytes[location.file.name] = previously_copied_bytes[location.file.name];
+      continue;
+    }
     for (const WorkerAddress& holder : location.holders) {
       const SimulatedWorker& source = workers.at(holder.name);
       if (source.is_alive && source.sends_files && source.files.contains(location.file.name) &&

@@ -1,4 +1,4 @@
-# Bug 1136: open, slow
+# Bug 1136: fixed, slow
 """A worker stays `draining` until a run that has left it ends, which can take hours. No fault is injected.
 
 The run has a long result (over 32 KiB). Its worker writes a partial result file every 5 s, and another before each

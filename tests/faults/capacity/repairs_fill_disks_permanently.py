@@ -1,4 +1,4 @@
-# Bug 1135: open, slow
+# Bug 1135: fixed, slow
 """Repair copies fill the surviving workers' disks during an outage, and stay after the other workers have returned.
 
 Four workers of 100 MiB have disks of 600 MiB: 2.5 times their memory, plus 350 MiB for kept operators, of which they

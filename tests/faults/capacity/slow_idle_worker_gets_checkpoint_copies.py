@@ -1,4 +1,4 @@
-# Bug 1133: open, slow
+# Bug 1133: fixed, slow
 """One idle worker with a slow link becomes the target of a spread job's checkpoint copies.
 
 The job then saves no layer for minutes, and stays `running` after its last step. `--control` omits the bandwidth limit.

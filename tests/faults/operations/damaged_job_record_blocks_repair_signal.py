@@ -1,4 +1,4 @@
-# Bug 1148: open, slow
+# Bug 1148: fixed, slow
 """A job without an intact record counts as one with missing copies until it is deleted, although it has them all.
 
 `0 with missing copies`, which the manual awaits before the next disk may be lost, then never appears.

@@ -1,4 +1,4 @@
-# Bug 1222: open, slow
+# Bug 1222: fixed, slow
 """After `catalog accept`, a worker with files of the missing writes is drained.
 
 The only free target runs a release with another arithmetic version. With --control it runs this release.

@@ -1,4 +1,4 @@
-# Bug 1146: open, slow
+# Bug 1146: fixed, slow
 """An export waits 10 s for a paused holder at every 16 MiB, also long after the leader has evicted that worker.
 
 The first holder of a kept operator is paused just before the export starts. With --control it is paused and evicted
