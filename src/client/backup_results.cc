@@ -27,7 +27,7 @@ BackupResults list_backup_results(const BackupJob& job) {
   manifests.reserve(job.manifests.size());
   for (const std::string& text : job.manifests) manifests.push_back(nlohmann::json::parse(text));
   BackupResults results{.first_revision = job_record.value("first_revision", uint64_t{0}),
-                        .has_succeeded = job_record.at("state") == "succeeded",
+                        .revision = job_record.value("revision", uint64_t{0}),
                         .by_revision = {}};
   const auto add_result = [&](const nlohmann::json& record) {
     if (record.value("result", nlohmann::json()).is_null()) return;
@@ -49,10 +49,11 @@ bool has_dropped_result(const BackupResults& stored, const BackupResults& curren
     if (result.has_succeeded) return false;
     has_new_result = true;
   }
+  const bool is_rolled_back = current.revision != stored.revision && stored.by_revision.contains(current.revision);
   return std::ranges::any_of(stored.by_revision, [&](const auto& entry) {
     const auto& [revision, result] = entry;
-    // A later refusal replaces a refusal, and so does the restore of an earlier success.
-    if ((has_new_result || current.has_succeeded) && !result.has_succeeded) return false;
+    // A later refusal replaces a refusal, and so does the restore of an earlier revision.
+    if ((has_new_result || is_rolled_back) && !result.has_succeeded) return false;
     const auto current_result = current.by_revision.find(revision);
     return current_result == current.by_revision.end() || current_result->second.operator_count < result.operator_count;
   });

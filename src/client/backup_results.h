@@ -16,7 +16,7 @@ struct BackupResult {
 
 struct BackupResults {
   uint64_t first_revision = 0;                   // Tells the job from a deleted one with the same id.
-  bool has_succeeded = false;                    // The job's present state.
+  uint64_t revision = 0;                         // The job's present one.
   std::map<uint64_t, BackupResult> by_revision;  // The job's result and its previous results.
 };
 
