@@ -745,3 +745,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1540](bug-1540-renamed-copy-is-called-outdated.md): `machine start` called the latest directory an outdated copy after a rename
 - [1541](bug-1541-restored-copy-revives-token.md): a copy that replaced a running local cluster revived a revoked token
 - [1542](bug-1542-private-tmp-refuses-clusters.md): a cluster in a private `/tmp` made `cluster up` refuse the host's `/tmp`
+- [1543](bug-1543-backup-keeps-rolled-back-refusal.md): a backup reported lost data after a rollback to an earlier refusal
+- [1500](bug-1500-removed-terms-exceed-ceiling.md): removed terms counted against the index ceiling under the layer rule
+- [1501](bug-1501-state-values-exceed-memory.md): the layer rule's values for many initial states caused a refusal
+- [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch

@@ -255,6 +255,51 @@ TEST(LayerRuleTest, EvictedEntriesChangeNoBit) {
   EXPECT_EQ(propagation->get_result(), run_program(program));
 }
 
+// Bug 1501.
+TEST(LayerRuleTest, ValuesInManyStatesAreACache) {
+  constexpr size_t kStateCount = 512;
+  constexpr uint64_t kLimitBytes = 1 << 29;
+  const auto run_states = [&](size_t state_count, bool evicts_caches) {
+    Job job = make_disordered_job(2, 7);
+    job.initial_states.clear();
+    for (std::mt19937 random(1); job.initial_states.size() < state_count;) {
+      for (char& symbol : job.initial_states.emplace_back(job.qubit_count, '0')) symbol = "01"[random() % 2];
+    }
+    MemoryBudget budget(kLimitBytes);
+    const auto propagation = create_propagation(compile_for_layers(job, 2e-5), {}, budget);
+    propagation->load_observable();
+    uint64_t cache_bytes = 0;
+    while (!propagation->is_finished()) {
+      propagation->advance_step();
+      cache_bytes = budget.get_cache_bytes();
+      if (evicts_caches) Reservation(budget).set_bytes(budget.get_free_bytes() + cache_bytes);
+    }
+    return std::pair(propagation->get_result(), cache_bytes);
+  };
+  const auto [result, cache_bytes] = run_states(kStateCount, false);
+  const uint64_t larger_cache_bytes = run_states(4 * kStateCount, false).second;
+  ASSERT_FALSE(result.rule_norm_changes.empty());
+  EXPECT_GT(larger_cache_bytes, cache_bytes + 3 * kStateCount * sizeof(double));
+  EXPECT_EQ(run_states(kStateCount, true).first, result);
+}
+
+// Bug 1500.
+TEST(LayerRuleTest, RemovedTermsYieldToTheIndexCeiling) {
+  const auto program = compile_for_layers(
+      parse_model_job(R"({"type": "hubbard", "size": [1, 10], "interaction": 4, "time_step": 0.05, "steps": 75})",
+                      R"({"quantity": "spin", "site": 5})"),
+      2e-5, 200'000);
+  ThreadCluster cluster(program, {});
+  const RunResult expected = cluster.finish_run();
+  ASSERT_EQ(expected.rule_norm_changes.size(), expected.steps.size());
+  const uint64_t peak_count = cluster.get_worker().get_statistics().peak_stored_term_count;
+  for (const uint32_t worker_count : {1, 2}) {
+    ThreadClusterOptions options = make_cluster_options(worker_count);
+    options.engine.index_ceiling = (worker_count == 1 ? 13 : 8) * peak_count / 10;
+    EXPECT_EQ(run_program(program, options), expected);
+  }
+}
+
 // A sanitized process has no resident limit.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 // Exits with 0 if a failed check of the resident limit has evicted all entries, and the run continues without them.
@@ -382,6 +427,21 @@ TEST(LayerRuleTest, AmplifiedOperatorReturnsToTheRuleOfSingleGates) {
   double squared_distance = 0;
   for (const auto& [pauli, difference] : differences) squared_distance += difference * difference;
   EXPECT_LT(squared_distance, expected.steps.back().truncated_norm_squared);
+}
+
+// Bug 1503.
+TEST(LayerRuleTest, ReturnWithinARepetitionIsFinalAndReported) {
+  const auto run_model = [](const std::string& fields) {
+    const std::string model =
+        R"({"type": "hubbard", "size": [3, 3], "interaction": 0.6, "time_step": 0.05, "steps": 30)";
+    return run_program(compile_for_layers(
+        parse_model_job(model + fields + "}", R"({"quantity": "double_occupancy", "site": 1})"), 1e-5));
+  };
+  const RunResult expected = run_model("");
+  ASSERT_LT(expected.rule_norm_changes.size(), expected.steps.size());
+  const RunResult result = run_model(R"(, "output_steps": [30])");
+  EXPECT_THAT(result.rule_norm_changes, testing::ElementsAre(expected.rule_norm_changes.back()));
+  EXPECT_EQ(result.operator_digest, expected.operator_digest);
 }
 
 TEST(LayerRuleTest, UniformPotentialDoesNotDampTheOperator) {

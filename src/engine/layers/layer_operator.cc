@@ -89,7 +89,24 @@ void LayerOperator::rebuild_terms(std::optional<matrix::TermMap> map) {
   has_period_loads_ = false;
 }
 
+bool LayerOperator::needs_compaction(uint64_t peak_term_count) const {
+  constexpr uint64_t kMaxSlotsPerAbsentTerm = 10;
+  const uint64_t slot_count = get_slot_count();
+  if (kMaxSlotsPerAbsentTerm * (slot_count - peak_term_count) <= slot_count) return false;
+  // The next period may grow faster than the last one, and ends before the next compaction.
+  const uint64_t added_count = 2 * new_slot_count_;
+  const MemoryBudget& budget = context_.budget;
+  const uint64_t slot_bytes = budget.get_required_bytes() / slot_count;
+  return slot_count + added_count > std::min<uint64_t>(context_.index_ceiling, UINT32_MAX) ||
+         slot_bytes * added_count > budget.get_free_bytes() + get_cache_bytes();
+}
+
 bool LayerOperator::review_map(uint64_t remaining_period_count) {
+  if (std::ranges::any_of(loads_, &WorkerLoad::needs_compaction) &&
+      !(has_period_loads_ && policy_.is_rebuild_due(remaining_period_count, planner_.has_slices()))) {
+    rebuild_terms(std::nullopt);
+    return true;
+  }
   if (!has_period_loads_) return false;
   const bool needs_labels = context_.map && policy_.has_outgrown_labels(remaining_period_count);
   if (!needs_labels && !policy_.is_rebuild_due(remaining_period_count, planner_.has_slices())) {
@@ -160,6 +177,7 @@ PeriodTotals LayerOperator::run_period(uint64_t period_index, bool computes_valu
                     {.term_count = own_totals.sweep.after.stored_count,
                      .work = work,
                      .busy_nanoseconds = static_cast<uint64_t>(1e9 * std::max(busy_seconds, 0.0)),
+                     .needs_compaction = needs_compaction(own_totals.sweep.before.stored_count) ? 1U : 0U,
                      .sent_bytes = context_.workers.take_sent_bytes()},
                     value_sums);
   // The first period after a move lists many sources again, so its loads are not typical.

@@ -46,7 +46,9 @@ class LayerOperator {
 
   // By rank, after the last collective call.
   [[nodiscard]] const std::vector<WorkerLoad>& get_loads() const { return loads_; }
-  [[nodiscard]] uint64_t get_cache_bytes() const { return stages_ ? stages_->get_cache_bytes() : 0; }
+  [[nodiscard]] uint64_t get_cache_bytes() const {
+    return (stages_ ? stages_->get_cache_bytes() : 0) + (sweeper_ ? sweeper_->get_cache_bytes() : 0);
+  }
   [[nodiscard]] uint64_t get_slot_count() const { return uint64_t{context_.store->get_block_count()} * kBlockSize; }
 
  private:
@@ -55,6 +57,9 @@ class LayerOperator {
   template <typename Totals>
   Totals gather_totals(const Totals& totals, WorkerLoad load, std::span<const WideFixedPoint> value_sums = {});
   void reserve_growth();
+  // Returns whether the slots of absent terms could make one of the next periods exceed a limit. `peak_term_count` is
+  // this worker's in the last period.
+  [[nodiscard]] bool needs_compaction(uint64_t peak_term_count) const;
 
   LayerContext context_;
   const Evaluator& evaluator_;

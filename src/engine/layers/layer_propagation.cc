@@ -145,6 +145,7 @@ void LayerPropagation::return_terms(CutoffPropagation& propagation) {
     layers::move_terms_to_table(engine_->context, propagation.get_context().pool, propagation.get_term_set(),
                                 std::ldexp(operator_scale_, engine_->plan.unit_exponent));
   });
+  if (!program_->steps[run_.step_index - 1].ends_repetition) record_rule_change();
   propagation.adopt_run_state(std::move(run_));
 }
 
@@ -224,6 +225,14 @@ std::function<void()> LayerPropagation::prepare_capacity_check() const {
   };
 }
 
+void LayerPropagation::record_rule_change() {
+  RunResult& result = run_.result;
+  if (result.steps.empty()) result.norm_scale = choose_norm_scale(*program_);
+  const double divisor = operator_scale_ / result.norm_scale;
+  result.rule_norm_changes.resize(result.steps.size());
+  result.rule_norm_changes.push_back(convert_to_double(rule_norm_change_) / divisor / divisor);
+}
+
 void LayerPropagation::run_period() {
   const layers::LayerPlan& plan = engine_->plan;
   const auto move_start_time = std::chrono::steady_clock::now();
@@ -278,10 +287,7 @@ void LayerPropagation::run_period() {
   const std::vector<double>& values = engine_->terms.get_values();
   for (size_t state = 0; state < values.size(); ++state)
     result.values[state].push_back(std::ldexp(values[state], plan.unit_exponent) + program_->identity_coefficient);
-  if (result.steps.empty()) result.norm_scale = choose_norm_scale(*program_);
-  const double divisor = operator_scale_ / result.norm_scale;
-  result.rule_norm_changes.resize(result.steps.size());
-  result.rule_norm_changes.push_back(convert_to_double(rule_norm_change_) / divisor / divisor);
+  record_rule_change();
   result.steps.push_back(balance.make_record(last_step.end_layer, operator_scale_, result.norm_scale));
   add_conserved_terms(program_->conserved_terms, *engine_->evaluator, result);
 }

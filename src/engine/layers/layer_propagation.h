@@ -61,6 +61,8 @@ class LayerPropagation final : public Propagation {
   [[nodiscard]] WideFixedPoint scale_norm(uint64_t norm) const;
   void apply_thread_count();
   void run_period();
+  // Stores the change of the norm so far for the present repetition. That also marks the run as one that has switched.
+  void record_rule_change();
   // Collective, before a period. Returns the check of its growth, which is empty without a partition capacity.
   [[nodiscard]] std::function<void()> prepare_capacity_check() const;
   // Adds the traffic and the memory that the workers have reported in their last loads.

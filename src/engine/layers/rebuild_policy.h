@@ -17,6 +17,7 @@ struct WorkerLoad {
   uint64_t busy_nanoseconds = 0;
   uint64_t has_spare_memory = 0;
   uint64_t needs_larger_index = 0;  // For the next period.
+  uint64_t needs_compaction = 0;    // The same.
   uint64_t sent_bytes = 0;          // Without those of moves.
   uint64_t moved_count = 0;         // Of the terms that it has sent.
   uint64_t move_nanoseconds = 0;    // Of a move of slices before the period, with its plan.

@@ -12,6 +12,7 @@ namespace paulimesh::layers {
 namespace {
 
 constexpr uint32_t kPrefetchBlockCount = 2;
+constexpr size_t kChunkValueCount = 4096;
 
 // Sums the 32-bit addends of a block exactly, but in 32-bit vector lanes.
 struct BlockSum {
@@ -68,10 +69,14 @@ ValueTotals measure_values(const LayerContext& context) {
 }
 
 Sweeper::ThreadState::ThreadState(const LayerContext& context, size_t state_count)
-    : modes(context.budget), sums(state_count), evaluated_slots(context.budget), expectations(context.budget) {}
+    : modes(context.budget), sums(state_count), evaluated_slots(context.budget) {}
 
 Sweeper::Sweeper(const LayerContext& context, const Evaluator& evaluator)
-    : context_(context), evaluator_(evaluator), checks_(evaluator.get_checks_by_mode()) {
+    : context_(context),
+      evaluator_(evaluator),
+      checks_(evaluator.get_checks_by_mode()),
+      chunk_term_count_(std::max<size_t>(kChunkValueCount / std::max<size_t>(evaluator.get_state_count(), 1), 1)),
+      cache_(context.budget) {
   std::ranges::sort(checks_);
   checks_.erase(std::ranges::unique(checks_).begin(), checks_.end());
 }
@@ -187,36 +192,66 @@ void Sweeper::analyze_terms(std::span<const Slot> slots, ThreadState& thread) co
   }
 }
 
-__attribute__((noinline)) void Sweeper::evaluate_term(Slot slot, std::span<const Mode> modes,
-                                                      ThreadState& thread) const {
+void Sweeper::compute_expectations(Slot slot, std::span<const Mode> modes, ThreadState& thread) const {
   check_cancellation(context_.pool.get_cancellation_flag());
   std::ranges::fill(thread.sums, 0);
   evaluator_.add_image_expectations(modes, thread.product, thread.sums);
-  if (std::ranges::all_of(thread.sums, [](double sum) { return sum == 0; })) return;
   // The elements reach each string of the orbit equally often.
   const SlotStore& store = *context_.store;
   const uint32_t stabilizer_order =
       context_.hasher.get_order() / store.get_orbit_sizes().get_size(store.get_block(slot).orbit_code);
-  thread.evaluated_slots.push_back(slot);
-  for (const double sum : thread.sums) thread.expectations.push_back(sum / stabilizer_order);
+  for (double& sum : thread.sums) sum /= stabilizer_order;
 }
 
-std::vector<WideFixedPoint> Sweeper::sum_values() const {
-  constexpr size_t kMinRangeSize = 4096;
+__attribute__((noinline)) void Sweeper::evaluate_term(Slot slot, std::span<const Mode> modes,
+                                                      ThreadState& thread) const {
+  compute_expectations(slot, modes, thread);
+  if (std::ranges::all_of(thread.sums, [](double sum) { return sum == 0; })) return;
+  const size_t row = thread.evaluated_slots.size() % chunk_term_count_;
+  if (row == 0) thread.chunks.push_back(cache_.allocate_chunk(chunk_term_count_ * thread.sums.size()));
+  thread.evaluated_slots.push_back(slot);
+  if (const auto chunk = thread.chunks.back().lock())
+    std::ranges::copy(thread.sums, &(*chunk)[row * thread.sums.size()]);
+}
+
+void Sweeper::sum_chunk(ThreadState& list, size_t chunk_index, ThreadState& thread,
+                        std::span<WideFixedPoint> sums) const {
+  const SlotStore& store = *context_.store;
+  auto chunk = list.chunks[chunk_index].lock();
+  const bool is_cached = chunk != nullptr;
+  if (!is_cached) list.chunks[chunk_index] = chunk = cache_.allocate_chunk(chunk_term_count_ * sums.size());
+  const size_t first_index = chunk_index * chunk_term_count_;
+  const size_t row_count = std::min(chunk_term_count_, list.evaluated_slots.size() - first_index);
+  for (size_t row = 0; row < row_count; ++row) {
+    const Slot slot = list.evaluated_slots[first_index + row];
+    const double value = store.get_value(slot) / matrix::kMaxNorm;
+    if (!chunk && value == 0) continue;
+    if (!is_cached) {
+      const KeyView key = store.get_key(slot);
+      Mode* const modes = thread.modes.reset_size(key.length);
+      store.get_packer().unpack_modes(key, modes);
+      compute_expectations(slot, {modes, key.length}, thread);
+      if (chunk) std::ranges::copy(thread.sums, &(*chunk)[row * sums.size()]);
+    }
+    const double* expectation = chunk ? &(*chunk)[row * sums.size()] : thread.sums.data();
+    for (WideFixedPoint& sum : sums) sum += convert_to_wide_fixed_point(value * *expectation++);
+  }
+}
+
+std::vector<WideFixedPoint> Sweeper::sum_values() {
   const size_t state_count = evaluator_.get_state_count();
   matrix::PerThread<std::vector<WideFixedPoint>> thread_sums(context_.pool, state_count);
-  for (const ThreadState& list : threads_) {
-    context_.pool.run_ranges(
-        list.evaluated_slots.size(), kMinRangeSize, [&](size_t begin, size_t end, uint32_t thread_index) {
-          std::vector<WideFixedPoint> sums(state_count);
-          const double* expectation = &list.expectations[begin * state_count];
-          for (size_t index = begin; index < end; ++index) {
-            const double value = context_.store->get_value(list.evaluated_slots[index]) / matrix::kMaxNorm;
-            for (WideFixedPoint& sum : sums) sum += convert_to_wide_fixed_point(value * *expectation++);
-          }
-          std::ranges::transform(thread_sums[thread_index], sums, thread_sums[thread_index].begin(), std::plus());
-        });
-  }
+  std::vector<size_t> end_tasks;  // Of each list.
+  for (const ThreadState& list : threads_)
+    end_tasks.push_back((end_tasks.empty() ? 0 : end_tasks.back()) + list.chunks.size());
+  context_.pool.run_ranges(end_tasks.back(), 1, [&](size_t begin, size_t end, uint32_t thread_index) {
+    std::vector<WideFixedPoint> sums(state_count);
+    for (size_t task = begin; task < end; ++task) {
+      const size_t list_index = std::ranges::upper_bound(end_tasks, task) - end_tasks.begin();
+      sum_chunk(threads_[list_index], end_tasks[list_index] - 1 - task, threads_[thread_index], sums);
+    }
+    std::ranges::transform(thread_sums[thread_index], sums, thread_sums[thread_index].begin(), std::plus());
+  });
   std::vector<WideFixedPoint> sums(state_count);
   for (size_t thread = 0; thread < thread_sums.size(); ++thread)
     std::ranges::transform(sums, thread_sums[thread], sums.begin(), std::plus());

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "engine/kernels/evaluator.h"
+#include "engine/layers/expectation_cache.h"
 #include "engine/layers/layer_context.h"
 
 namespace paulimesh::layers {
@@ -41,7 +43,8 @@ class Sweeper {
   // `period_index` selects the offset with which small values are rounded. Returns this worker's totals.
   SweepTotals sweep_terms(uint64_t period_index);
   // Returns the value of this worker's terms in each state, over 2^30 units.
-  [[nodiscard]] std::vector<WideFixedPoint> sum_values() const;
+  [[nodiscard]] std::vector<WideFixedPoint> sum_values();
+  [[nodiscard]] uint64_t get_cache_bytes() const { return cache_.get_byte_count(); }
 
  private:
   struct LargeTerm {
@@ -56,9 +59,10 @@ class Sweeper {
     std::vector<LargeTerm> large_terms;  // Of a block.
     PauliString product;
     std::vector<double> sums;
-    // The terms with a value in some state, and [term][state] that of their whole orbits.
+    // The terms with a value in some state. Each `chunk_term_count_` of them have a chunk with [term][state] the value
+    // of their whole orbits.
     Buffer<Slot> evaluated_slots;
-    Buffer<double> expectations;
+    std::vector<std::weak_ptr<ExpectationCache::Chunk>> chunks;
     SweepTotals totals;
   };
 
@@ -66,10 +70,16 @@ class Sweeper {
   // Stores the decays of a batch of terms from one block. Moves the values of large ones to ThreadState::large_terms.
   void analyze_terms(std::span<const Slot> slots, ThreadState& thread) const;
   void evaluate_term(Slot slot, std::span<const Mode> modes, ThreadState& thread) const;
+  // Sets ThreadState::sums to the values of the term's whole orbit.
+  void compute_expectations(Slot slot, std::span<const Mode> modes, ThreadState& thread) const;
+  // Adds the values of the terms of one chunk of `list` to `sums`, and caches them again if they were evicted.
+  void sum_chunk(ThreadState& list, size_t chunk_index, ThreadState& thread, std::span<WideFixedPoint> sums) const;
 
   const LayerContext& context_;
   const Evaluator& evaluator_;
   std::vector<std::vector<uint64_t>> checks_;  // As in Evaluator::get_checks_by_mode, without repetitions.
+  size_t chunk_term_count_;
+  mutable ExpectationCache cache_;
   std::deque<ThreadState> threads_;
 };
 
