@@ -749,3 +749,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1500](bug-1500-removed-terms-exceed-ceiling.md): removed terms counted against the index ceiling under the layer rule
 - [1501](bug-1501-state-values-exceed-memory.md): the layer rule's values for many initial states caused a refusal
 - [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch
+- [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer

@@ -45,7 +45,7 @@ local_prefix=${local_directory:+$(mktemp --dry-run "$(realpath "$local_directory
 
 # The machines are named by their index, so other nodes can take over their data. The one etcd member runs on the node of
 # this script, without which the batch ends anyway. The workers with odd indices store their files on their own disks,
-# which form one failure domain, since they are all lost when the allocation ends.
+# which count as one machine, since they are all lost when the allocation ends. So each save needs a shared copy.
 deployment=$state_directory/deployment.json
 list_hosts() { # A node's name may be an alias that only Slurm knows.
   local name address
@@ -60,6 +60,7 @@ list_hosts | awk -v has_local_disks="${local_prefix:+1}" '
   NR == 1 { printf "{\"defaults\": {\"data_directory\": \"data\"}, \"machines\": [\n" }
   { storage = "\"worker_options\": [\"--machine=shared\"]"
     if (has_local_disks) storage = "\"failure_domain\": \"" (NR % 2 ? "shared" : "local") "\""
+    if (has_local_disks && NR % 2 == 0) storage = storage ", \"worker_options\": [\"--machine=local\"]"
     printf "%s{\"name\": \"node%d\", \"host\": \"%s\", %s, \"roles\": [%s\"worker\"]}\n",
       (NR > 1 ? "," : ""), NR - 1, $1, storage, (NR == 1 ? "\"etcd\", \"coordinator\", " : "") }
   END { print "]}" }' > "$deployment"

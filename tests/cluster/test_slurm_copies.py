@@ -38,6 +38,15 @@ def test_saved_layer_has_a_copy_on_a_local_disk_that_is_removed_at_the_end(tmp_p
         wait_until(lambda: not list((tmp_path / "local").iterdir()), "the local files are removed")
 
 
+def test_local_disks_count_as_one_machine(tmp_path):
+    write_long_batch(tmp_path)
+    with run_allocation(tmp_path):
+        client, job_id = wait_for_job(tmp_path)
+        client.wait_for_save(job_id)
+        machines = {name: worker["machine"] for name, worker in client.get_workers().items()}
+        assert machines == {"node0": "node0", "node1": "local"}
+
+
 def test_next_allocation_recomputes_a_layer_that_is_lost(tmp_path):
     write_long_batch(tmp_path)
     with run_allocation(tmp_path):
