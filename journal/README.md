@@ -750,3 +750,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1501](bug-1501-state-values-exceed-memory.md): the layer rule's values for many initial states caused a refusal
 - [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch
 - [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer
+- [1523](bug-1523-default-rule-for-long-strings.md): the default layer rule had larger errors for long strings

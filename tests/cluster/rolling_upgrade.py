@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from cluster_jobs import compute_reference, distribute_job, get_binary, make_chain_job, run_job_text
-from local_cluster import ClusterClient
+from local_cluster import ClusterClient, run_binary
 from stored_cluster import ORBIT_JOB, export_terms
 from test_deployment import Deployment
 
@@ -81,7 +81,8 @@ def main():
         select_binary(previous_binary)
         deployment = Deployment(Path(directory))
         deployment.configure_machines("abc", "w")
-        deployment.is_initialized = True  # A release before 0.7.0 lacks `machine init`.
+        # A release before 0.7.0 lacks `machine init`.
+        deployment.is_initialized = "init" not in run_binary("machine", "--help").stdout
         try:
             deployment.start_machines("abcw")
             deployment.wait_until_ready("abcw")

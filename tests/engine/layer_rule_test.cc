@@ -503,6 +503,21 @@ TEST(LayerRuleTest, AutomaticRuleRequiresSmallAngles) {
   }
 }
 
+// Bug 1523.
+TEST(LayerRuleTest, AutomaticRuleRequiresShortTerms) {
+  const auto has_plan = [](const std::string& pauli, CutoffRule rule) {
+    Job job =
+        parse_model_job(R"({"type": "hubbard", "size": [4, 6], "steps": 4, "interaction": 4, "time_step": 0.025})",
+                        R"([{"coefficient": 1, "pauli": ")" + pauli + R"("}])");
+    job.truncations = {{.cutoff = 1e-6, .branch_cutoff = 1e-6, .limits = {}, .rule = rule}};
+    job.computes_corrections = false;
+    return layers::plan_layers(compile_program(job, {})).has_value();
+  };
+  EXPECT_TRUE(has_plan("Z8 Z10", CutoffRule::kAutomatic));
+  EXPECT_FALSE(has_plan("Z8 Z10 Z12", CutoffRule::kAutomatic));
+  EXPECT_TRUE(has_plan("Z8 Z10 Z12", CutoffRule::kLayers));
+}
+
 TEST(LayerRuleTest, AutomaticRuleDependsOnTheRelativeCutoffAndNotOnRepeat) {
   const auto has_plan = [](double cutoff, double coefficient, uint64_t step_count) {
     Job job = make_hubbard_job({.size = 6, .step_count = step_count}, cutoff);

@@ -28,6 +28,8 @@ constexpr int kValueBitCount = 30;
 // measurements behind them.
 // Relative to the 2-norm of the observable's coefficients. Above it, a quench stays below about 1e8 stored terms.
 constexpr double kMaxAutomaticCutoff = 2.75e-6;
+// In modes. A string of 20 gave up to 1.25 times the errors of single gates, and 6.5 times in one state.
+constexpr size_t kMaxAutomaticTermLength = 4;
 // This limit and the next are for the sum of a generator's angles in a period.
 // Hopping angles of 0.04 and 0.05 gave up to 1.18 and 1.55 times the errors of single gates.
 constexpr double kMaxAutomaticQuadraticAngle = 0.032;
@@ -154,7 +156,10 @@ bool is_layer_rule_selected(const Program& program) {
   const Truncation& truncation = program.truncation;
   if (truncation.rule != CutoffRule::kAutomatic) return truncation.rule == CutoffRule::kLayers;
   double norm = 0;
-  for (const CompiledTerm& term : program.observable) norm = std::hypot(norm, term.coefficient);
+  for (const CompiledTerm& term : program.observable) {
+    if (term.modes.size() > kMaxAutomaticTermLength) return false;
+    norm = std::hypot(norm, term.coefficient);
+  }
   return truncation.cutoff <= kMaxAutomaticCutoff * norm;
 }
 
