@@ -102,3 +102,46 @@ def test_bars_cover_the_derivatives_of_the_preparation(run_job: RunJob) -> None:
     for state, gradient in enumerate(point["gradients"]):
         for name, derivative in gradient.items():
             assert abs(derivative - expected["gradients"][state][name]) <= point["gradient_errors"][state][name]
+
+
+@pytest.mark.parametrize(("coupling", "angle"), [(0.02, 0), (0.1, 0), (0.1, 0.1)])
+def test_bar_covers_the_derivative_of_a_hub_by_a_preparation_angle(
+    run_job: RunJob, coupling: float, angle: float
+) -> None:
+    """The truncated strings have a value only in the shifted states (bug 1520)."""
+    couplings = [coupling * (1 + 0.01 * qubit) for qubit in range(1, 16)]
+    job = {
+        "qubits": 16,
+        "prepare": {"gates": [{"pauli": "Y0", "parameter": "a"}]},
+        "circuit": {"gates": [{"pauli": f"Z0 Z{qubit}", "angle": value} for qubit, value in enumerate(couplings, 1)]},
+        "initial_states": ["0" * 16],
+        "observable": [{"pauli": "X0", "coefficient": 1}],
+        "parameters": [{"a": angle}],
+        "gradient": True,
+        "accuracy": {"tolerance": 0.02},
+    }
+    (point,) = run_job(job)["points"]
+    expected = np.cos(angle) * np.cos(sum(couplings))
+    assert abs(point["gradients"][0]["a"] - expected) <= point["gradient_errors"][0]["a"] <= 0.02
+
+
+@pytest.mark.parametrize(("spin_count", "total_angle"), [(2, 1.5), (3, 0.5)])
+def test_bar_covers_the_derivative_of_a_parity_by_a_preparation_angle(
+    run_job: RunJob, spin_count: int, total_angle: float
+) -> None:
+    """No qubit is a hub. The shifted states are GHZ states, whose spins have bonds to six polarized spins each."""
+    bath = range(spin_count, 7 * spin_count)
+    ladder = [{"gate": "cx", "qubits": [spin, spin + 1]} for spin in range(spin_count - 1)]
+    bonds = [{"pauli": f"Z{qubit % spin_count} Z{qubit}", "angle": total_angle / len(bath)} for qubit in bath]
+    job = {
+        "qubits": bath.stop,
+        "prepare": {"gates": [{"pauli": "Y0", "parameter": "a"}, *ladder]},
+        "circuit": {"gates": bonds},
+        "initial_states": ["0" * bath.stop],
+        "observable": [{"pauli": " ".join(f"X{spin}" for spin in range(spin_count)), "coefficient": 1}],
+        "parameters": [{"a": 0}],
+        "gradient": True,
+        "accuracy": {"tolerance": 0.03},
+    }
+    (point,) = run_job(job)["points"]
+    assert abs(point["gradients"][0]["a"] - np.cos(total_angle)) <= point["gradient_errors"][0]["a"] <= 0.03

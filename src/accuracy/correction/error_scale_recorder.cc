@@ -42,7 +42,8 @@
 // coefficient explains. Away from hubs, a parameter's share of that falls from 1 to 1/8 as its least angle grows from
 // 1/16. It also includes the derivatives that the remaining rotations give a truncated branch: along sampled paths, and
 // at a hub the branch's whole magnitude for each parameter. Those paths reach the parameter's gates in all remaining
-// repetitions, or a weighted sample of them if they have over 8,192 distinct generators.
+// repetitions, or a weighted sample of them if they have over 8,192 distinct generators. An angle of the
+// preparation counts in the same way, with the paths' values in the shifted states.
 
 namespace paulimesh {
 namespace {

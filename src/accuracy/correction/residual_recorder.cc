@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "accuracy/correction/path_tracer.h"
 #include "base/charged_allocation.h"
@@ -70,6 +71,8 @@ struct ScannedOperations {
   std::optional<correction::PathTracer> path_tracer;
   std::optional<ContinuedTracer> value_tracer;  // Empty if `path_tracer` finds the same values.
   std::optional<ContinuedTracer> derivative_tracer;
+  const correction::ShiftedStateTracer* shifted_state_tracer = nullptr;  // It follows the paths of `derivative_tracer`.
+  double shifted_path_threshold = 0;    // The same as `path_threshold`, for the shifted states.
   double path_threshold = 0;            // The magnitude from which the paths of a branch are always traced.
   double discounted_tangent_ratio = 0;  // TangentWeights::typical_ratio, or 0 in a scan of the coefficients.
   double min_source_fraction = 0;  // Of the cutoff. A term whose branches are all smaller does not count as a source.
@@ -109,9 +112,13 @@ ScannedOperations list_scanned_operations(const Program& program, const correcti
 
 std::vector<double> compute_parameter_scales(const Program& program, const std::atomic<bool>* cancelled) {
   std::vector<double> scales(program.parameter_count);
-  correction::visit_parameter_terms(program, cancelled, [&](const CompiledGate&, const ParameterTerm& term) {
+  const auto raise_scale = [&](const ParameterTerm& term) {
     scales[term.parameter] = std::max(scales[term.parameter], std::abs(term.scale));
-  });
+  };
+  correction::visit_parameter_terms(program, cancelled,
+                                    [&](const CompiledGate&, const ParameterTerm& term) { raise_scale(term); });
+  if (program.shifted_states)
+    std::ranges::for_each(program.shifted_states->parameter_terms | std::views::join, raise_scale);
   return scales;
 }
 
@@ -181,6 +188,8 @@ class ResidualRecorder::BranchScanner {
                                                             source_l1 * gate.sine));
       }
       if (!recorder_.program_.gradient) return;
+      if (!is_from_hub)
+        add_state_derivatives({branch_modes_, gate.operation_index, ~random_state}, source_l1 * gate.sine);
       const bool has_derivatives = gate.gate != nullptr && !gate.gate->derivatives.empty();
       // The tangent keeps a small branch of a large term.
       if (has_derivatives && magnitude * kMinProbe > threshold && !exceeds_limit(branch_modes_, gate.weight_basis))
@@ -223,12 +232,25 @@ class ResidualRecorder::BranchScanner {
   // The branch is a power of the angles whose exponent is at least the number of qubits that the gates have added.
   void add_derivatives(const CompiledGate& gate, double source_l1, double max_value) {
     const auto exponent = static_cast<double>(std::max<size_t>(count_added_qubits(branch_modes_), 1));
-    add_parameter_sums(gate, exponent * source_l1 * max_value, exponent * source_l1);
+    add_parameter_sums(gate.derivatives, exponent * source_l1 * max_value, exponent * source_l1);
   }
 
-  // Converts derivatives with respect to the angle of `gate` to the two sums of ErrorScales with these names.
-  void add_parameter_sums(const CompiledGate& gate, double hub_derivative_l1, double branch_derivative_l1) {
-    for (const ParameterTerm& term : gate.derivatives) {
+  // Adds the derivatives of a branch by the angles of the preparation. No tangent carries those.
+  void add_state_derivatives(correction::PathTracer::Source source, double magnitude) {
+    if (operations_.shifted_state_tracer == nullptr || !operations_.derivative_tracer) return;
+    correction::Sample sample{operations_.shifted_path_threshold, source.random_state};
+    const double weight = sample.draw_weight(magnitude);
+    if (weight == 0) return;
+    source.random_state = sample.random_state;
+    operations_.shifted_state_tracer->trace_derivatives(
+        operations_.derivative_tracer->tracer, source, [&](std::span<const ParameterTerm> terms, double derivative_l1) {
+          add_parameter_sums(terms, weight * magnitude * derivative_l1, 0);
+        });
+  }
+
+  // Converts derivatives with respect to the angle with `terms` to the two sums of ErrorScales with these names.
+  void add_parameter_sums(std::span<const ParameterTerm> terms, double hub_derivative_l1, double branch_derivative_l1) {
+    for (const ParameterTerm& term : terms) {
       if (term.scale == 0) continue;
       const double relative_scale = std::abs(term.scale) / recorder_.parameter_scales_[term.parameter];
       const size_t index = kSumsPerState * norms_.size() + kSumsPerParameter * term.parameter;
@@ -262,7 +284,8 @@ class ResidualRecorder::BranchScanner {
           if (!source.is_differentiated) norms_[state].final_l1 += magnitude * value;
           max_value = std::max(max_value, value);
         }
-        if (source.is_differentiated) add_parameter_sums(*path.differentiated_gate, magnitude * max_value, 0);
+        if (source.is_differentiated)
+          add_parameter_sums(path.differentiated_gate->derivatives, magnitude * max_value, 0);
         value_sum += max_value;
       };
       paths->tracer.trace_paths(source, state_class, add_path);
@@ -624,8 +647,15 @@ ResidualRecorder::WeightedNorms ResidualRecorder::measure_norms(correction::Prog
     }
     const double traced_count = std::clamp(static_cast<double>(balance.stored_term_count) / kTermsPerTracedBranch,
                                            kMinTracedBranchCount, kMaxTracedBranchCount);
-    operations.path_threshold =
-        truncated_l1 / traced_count * std::max(static_cast<double>(state_classes_.size()) / kMaxTracedClassCount, 1.0);
+    const auto compute_path_threshold = [&](size_t class_count) {
+      return truncated_l1 / traced_count * std::max(static_cast<double>(class_count) / kMaxTracedClassCount, 1.0);
+    };
+    operations.path_threshold = compute_path_threshold(state_classes_.size());
+    if (column == kCoefficientColumn && program_.shifted_states) {
+      if (!shifted_state_tracer_) shifted_state_tracer_.emplace(program_, options_.cancelled, terms_.context.budget);
+      operations.shifted_state_tracer = &*shifted_state_tracer_;
+      operations.shifted_path_threshold = compute_path_threshold(shifted_state_tracer_->get_class_count());
+    }
   }
   const double mean_square = convert_to_double(balance.retained_norm) / static_cast<double>(balance.term_count);
   double threshold = std::sqrt(mean_square) * (static_cast<double>(balance.stored_term_count) / kMaxSampledTermCount);

@@ -8,6 +8,7 @@
 #include "accuracy/correction/damping_bound.h"
 #include "accuracy/correction/path_continuation.h"
 #include "accuracy/correction/reference_tables.h"
+#include "accuracy/correction/shifted_state_tracer.h"
 #include "accuracy/correction/tangent_weights.h"
 #include "accuracy/correction/term_sample.h"
 #include "engine/state/run_state.h"
@@ -78,6 +79,7 @@ class ResidualRecorder {
   // Null until their first use. A value belongs to the end of its repetition, and a gradient to that of the program.
   std::unique_ptr<correction::PathContinuation> repetition_continuation_;
   std::unique_ptr<correction::PathContinuation> program_continuation_;
+  std::optional<correction::ShiftedStateTracer> shifted_state_tracer_;  // Empty until its first use.
   correction::TermSample sample_;
   correction::TangentWeights tangent_weights_;  // Empty until their first use.
   std::vector<double> parameter_scales_;        // The largest derivative of an angle; the unit of the parameter's sums.
