@@ -1,12 +1,29 @@
-# Bug 1086: the current of a ring with distant bonds is 1.2 bars off (open)
+# Bug 1086: the current of a ring with distant bonds is 1.2 bars off
 
 - **Found by** a model tester who searched new families after the [sampled check](sampled-check.md).
 - **Symptom.** On an XXZ ring of 16 spins with bonds at distances 1 and 4, three cutoffs from 5e-4 give 0.6153 ± 0.0056 for 0.6086. That is
-  within the job's tolerance of 0.01, and the same with and without the check.
-- **Cause.** The three corrected values are 0.6154, 0.6164 and 0.6155, so they share the reference's error. The finest cutoff's correction is small by
-  cancellation, at most 0.002 against 0.013 for the coarsest, and the bar takes the reference's error as 0.4 times that. The sample cannot help: with 2^19
-  terms its margin is 0.047 at the fourth repetition.
-- **Tried, by arithmetic on this job.** Count the coarser cutoffs' corrections too, scaled by the ratio of the truncated norms, as
-  [bug 1060](bug-1060-late-losses-exceed-bar.md) does for budgets. The ratio of the squared norms leaves about 1.05 bars. That of the 2-norms covers the
-  error, but would widen every bar whose correction falls like the squared norm, so it was not built.
-- **Test.** `test_current_of_a_ring_with_distant_bonds` in `tests/local/test_sampled_check.py`, an expected failure.
+  within the job's tolerance of 0.01. The sample cannot help: with 2^19 terms its margin is 0.047 at the fourth repetition.
+- **Cause.** All cutoffs share the reference's error, which the bar took as 0.4 times the finest correction C. That is a signed sum, here at most 0.002, while the
+  plain values of the cutoffs differ by 0.02. The rest of [bug 413](bug-413-two-axis-twisting.md) and the misses of the Richardson model have the same cause.
+- **Fix.** The reference's error is at least R P. P is the largest difference of the plain values, and so another measure of the values that truncation removes. R is the share of the
+  operator's 2-norm that the steps have lost, added linearly, and at most 1. The product is of second order in the truncation, so it leaves tight tolerances alone. Results of
+  arithmetic versions below 10 keep their bars.
+- **Tests.** `test_current_of_a_ring_with_distant_bonds` and `test_two_axis_twisting_on_seven_spins` in `tests/local/test_sampled_check.py`.
+
+## Options
+
+The form was chosen on 399 random lists of cutoffs against state vectors: rings with distant bonds, all-to-all twisting, the Richardson model and random graphs. Seven of them missed their bar.
+The last column counts the repetitions after the first whose bars are within 0.01, 0.03 and 0.1 of the 1-norm. V is the lost 2-norm of the strings that have a value, and S and T are as in `error_estimate.cc`.
+
+| The reference's error | Jobs with a miss | Bug 1086; bug 413, in bars | Trusted repetitions |
+|---|---|---|---|
+| 0.4 C, as before | 7 | 1.20; 2.07 | 415; 795; 1,350 |
+| 0.4 max(C, the root of `effective_l1` times the cutoff) | 6 | covered; 2.06 | 371; 749; 1,326 |
+| 0.4 max(C, V) | 5 | covered; 1.80 | 380; 753; 1,310 |
+| 0.4 max(C, P) | 0 | covered; 1.27 | 345; 661; 1,147 |
+| 0.4 C + 0.5 S T | 0, with 0.99 bars | covered; 0.98 | 346; 665; 1,192 |
+| 0.4 (C + R P) | 0, with 0.97 bars | covered; 1.14 | 406; 750; 1,259 |
+| **max(0.4 C, R P)** | 0, with 0.83 bars | both within 0.83 | 407; 746; 1,212 |
+
+My first guess was chance cancellation alone, which the second and third rows cover. But most misses also lost 2 to 16% of the squared norm, and their errors follow R. The factor of R P is 1, and no
+other was tried.

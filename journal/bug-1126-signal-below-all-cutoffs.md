@@ -44,4 +44,8 @@ no run can tell it from these, and so does a value that a symmetry keeps constan
 
 The double occupancy, a correlation of neighbors, two observables in a Fermi sea and 40 jobs of four calibration families with prepared states kept their trusted steps.
 
+**Open shells.** A degenerate Fermi sea is a mixture with fixed particle numbers, so it does lack a correlation: 0.04 to 0.06 on 3x3. The bars of 45 random lists of
+cutoffs in such states were computed with and without the term. It widened three last bars 1.6 to 1.8 times, all of values that a symmetry keeps constant, and the others by
+at most 1.14 times, or 1.00 in the median. No job needed it: the worst error was 0.57 bars either way. It stays, since no run can tell a constant value from a hidden signal, and an exception would be a rule for one family.
+
 **Not covered.** A state whose missing correlations all have three or more qubits is not detected. Term budgets have other bars.

@@ -12,6 +12,9 @@ of its bonds counts as a correlation that the reference lacks.
 
 Random all-to-all jobs on 10 to 16 spins then had no miss in 598 values. On 8 and 9 spins, one of 862 was 1.03 bars off.
 
+**Late repetitions.** On 7 spins, which have no hub, the ninth value was still 2.07 bars off, after the [sample](sampled-check.md) had ended. That is the cause of
+[bug 1086](bug-1086-ring-current.md), and its fix covers it.
+
 **Test.** `tests/faults/physics/two_axis_twisting_exceeds_bar.py`.
 
 **Cost.** Spin models with over 8 neighbors get wider bars. These are single runs, before and after the fixes of bugs 410

@@ -16,7 +16,7 @@ for their family. On 0.7.0 before this change, the testers' scripts gave:
 | Central spin along a tilted axis ([1082](bug-1082-source-rotated-within-step.md)) | 6.05 | 0.72 |
 | Damped GHZ parity ([1083](bug-1083-damped-ghz-parity.md)) | 3.27; 2.50, met | 0.98; 0.35 |
 | Order over several repetitions ([1084](bug-1084-order-over-repetitions.md)) | 1.08, met; 2.42 | 0.58; 0.92 |
-| Two-axis twisting on 7 spins (413) | 2.07 | 2.07: open |
+| Two-axis twisting on 7 spins (413) | 2.07 | 2.07, until the fix of [bug 1086](bug-1086-ring-current.md) |
 | Cancelling tangents (59), without a bar | 216 cutoffs | unchanged: open |
 
 A ratio near 1 is expected where the sample sets the bar, which is then the measured error plus the margin.

@@ -163,7 +163,6 @@ def test_order_that_builds_up_over_repetitions(
 
 
 @pytest.mark.large
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 413: the sample ends before the bar fails")
 def test_two_axis_twisting_on_seven_spins(run_job: RunJob) -> None:
     pairs = [(first, second) for first in range(7) for second in range(first)]
     gates = [
@@ -215,7 +214,6 @@ def test_small_job_fits_a_small_memory(run_job: RunJob) -> None:
 
 
 @pytest.mark.large
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1086: a miss that the sample does not detect")
 def test_current_of_a_ring_with_distant_bonds(run_job: RunJob) -> None:
     near_angles, far_angle = (0.1, 0.1, 0.07071067811865477), 0.03526549419378879
     bonds = [(site, 1, near_angles) for site in (*range(0, 16, 2), *range(1, 16, 2))]

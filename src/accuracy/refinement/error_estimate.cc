@@ -28,7 +28,8 @@
 //
 // A value's bar is the root sum of squares of 1.5 U and the sum of these terms:
 // - For the differences between cutoffs: (0.4 + 0.75/K^(1/4)) D + 0.15 P/sqrt(n).
-// - For the correction's error: (0.4 + 1.5 (1 - w)) C + max(C - P, 0).
+// - For the correction's error: max(0.4 C, R P) + 1.5 (1 - w) C + max(C - P, 0). R is T over the observable's 1-norm,
+//   and at most 1.
 // - For what all cutoffs share: B^3 (2.5 S + 0.15 L/sqrt(K)) + 0.5 T/sqrt(K) + 0.01 S.
 // - For the values that the correction cannot see: 3 `truncated_l1`/K, at most the factor of B^3, times the largest
 //   correlation that its reference lacks in an initial state. This fades out as P, C or U exceeds 0.01 T.

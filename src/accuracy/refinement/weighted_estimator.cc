@@ -25,6 +25,8 @@ constexpr double kNegligibleValueShare = 0.01;
 // If none of K random strings has a value, at most this share times 1/K of all strings has one, with 95% confidence.
 constexpr double kUnobservedStringCount = 3;
 constexpr double kMinResolvedError = 6e-8;  // Of the observable's 1-norm; twice the least truncated size.
+// The first arithmetic version whose bars include estimate_uncancelled_error.
+constexpr uint32_t kUncancelledErrorVersion = 10;
 
 double compute_square(double value) { return value * value; }
 
@@ -179,6 +181,14 @@ class WeightedEstimator final : public ValueEstimator {
            std::min(kUnobservedStringCount * truncated_l1 / evidence.sample_size, missed_error);
   }
 
+  // A correction is a signed sum, which can be small although the errors of its addends are not. The plain differences
+  // also measure the values of truncated strings, and the reference's relative error for those grows with the lost
+  // share of the operator's 2-norm. See journal/bug-1086-ring-current.md.
+  [[nodiscard]] double estimate_uncancelled_error(const RepetitionEvidence& evidence) const {
+    if (model_.arithmetic_version < kUncancelledErrorVersion || model_.l1_norm == 0) return 0;
+    return max_plain_difference_ * std::min(evidence.coherent_size / model_.l1_norm, 1.0);
+  }
+
   [[nodiscard]] double compute_compared_error(const RepetitionEvidence& evidence, double weight, double correction_size,
                                               const ValueShares& shares) const {
     const double root_sample_size = std::sqrt(evidence.sample_size);
@@ -189,7 +199,8 @@ class WeightedEstimator final : public ValueEstimator {
         kChanceAgreementFactor * max_plain_difference_ / std::sqrt(difference_count);
     const double correction_error =
         correction_size * (kReferenceErrorFactor + kOmittedCorrectionFactor * (1 - weight)) +
-        std::max(correction_size - max_plain_difference_, 0.0);
+        std::max(correction_size - max_plain_difference_, 0.0) +
+        std::max(estimate_uncancelled_error(evidence) - kReferenceErrorFactor * correction_size, 0.0);
     const double missed_error =
         kMissedSizeFactor * evidence.truncated_size + kMissedBranchFactor * evidence.unsampled_error;
     const double shared_error = shares.missed * compute_square(shares.missed) * missed_error +
