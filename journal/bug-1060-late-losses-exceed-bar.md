@@ -60,12 +60,37 @@ were computed from the levels' records by a script, which reproduces the program
 | 6.4e5 | 21 | 4, 0 | 2.61, 0.89 | 4.5, 11.3 | 1,290, 1,102 |
 | 1.28e6 and 2.56e6 | 14 | 3, **2** | 2.24, **1.23** | 4.0, 9.7 | 953, 805 |
 
-**Two misses remain**, both of quartic observables at U = -4 with 1.28e6 terms, near step 35: the double occupancy of site 13 of 2x7 errs by 1.4e-4, which is 1.23 bars,
+**Two misses remained**, both of quartic observables at U = -4 with 1.28e6 terms, near step 35: the double occupancy of site 13 of 2x7 errs by 1.4e-4, which is 1.23 bars,
 and the spin correlation of sites 4 and 5 of 1x14 by 1.05 bars. Quartic observables start with longer strings, which T / 2 does not count, so their ratios may grow further with the budget. No quadratic one missed.
-The weight by length is the fix left to try. These runs take minutes, so they have no test.
+The [weight by length](#the-weight-by-length) addresses that.
 
 The quenches of the frozen check stay within 0.49 bars, and within 0.36 from 2.56e6 terms on.
 
 **Tests.** `tests/local/test_budget_error_bars.py` has three chains that erred by 2.3, 1.4 and 1.4 bars, and the 3x6 quench.
 
 **Cost.** Jobs trust about 15% fewer steps at a given limit, and the median bar is over twice as wide. A level takes the same time.
+
+## The weight by length
+
+The largest error / bar of a run follows the mean number of modes in its stored terms, on lattices of any shape. Cells have both, for quartic observables at U = -4 or -6.
+
+| Lattice | 2e4 terms | 8e4 | 3.2e5 | 1.28e6 |
+|---|---|---|---|---|
+| 2x7 | 7.1; 0.08 | 7.9; 0.15 | 8.7; 0.28 | 9.5; 0.64 |
+| 3x4 | 7.7; 0.16 | 8.6; 0.33 | 9.3; 0.83 | 10.1; 1.10 |
+| 1x14 | 7.9; 0.11 | 8.8; 0.42 | 9.6; 0.51 | 10.5; 0.84 |
+
+The 12x12 quench has 5.8 and 6.5 modes at 4e4 and 1.6e5 terms. The reference lacks the cumulants of 6 modes, and a string of L modes has about L^6 sets of 6. So above 8 modes, the lag
+of a fermionic loss counts (L / 8)^2 times, which multiplies its faded share by (L / 8)^6. The 8 is where the ratios above begin to rise.
+
+| Factor of the lag, on 13 quenches | Largest error / bar at 3.2e5; 1.28e6 terms | Median bar / error | Steps trusted to 0.01 |
+|---|---|---|---|
+| 1 | 0.83; 1.10 | 6.8; 2.9 | 597; 211 |
+| L / 8 | 0.67; 0.86 | 7.1; 3.2 | 594; 210 |
+| **(L / 8)^2** | 0.52; 0.61 | 8.3; 3.9 | 591; 208 |
+| (L / 9)^3 | 0.74; 0.77 | 7.5; 3.5 | 594; 209 |
+
+Five of them had reached 1.28e6 terms, and the largest ratio there is that of 3x4. Separate sums of the losses for each length failed. A term's addend is the difference of its branches and of its kept
+part, and those telescope between lengths: the sums were up to 100 times the whole loss, and hardly changed with the budget.
+
+**Tests.** `CorrectionSeriesTest.LossFadesWithTheSixthPowerOfAStringLengthAbove8`.

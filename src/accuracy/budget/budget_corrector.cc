@@ -447,14 +447,20 @@ void BudgetCorrector::evaluate_periods(const matrix::Window& window) {
 }
 
 void BudgetCorrector::add_losses(size_t snapshot_count, size_t half_period_count) {
-  const std::vector<uint64_t> sums = evaluator_.sum_losses(snapshot_count);
+  const matrix::TermList& terms = terms_.get_terms();
+  const std::array<uint64_t, 2> local_counts{terms.size(), terms.key_offsets[terms.size()]};
+  const std::vector<uint64_t> sums = evaluator_.sum_losses(snapshot_count, local_counts);
+  const uint64_t term_count = sums[sums.size() - 2];
+  const uint64_t mode_count = sums.back();
+  const bool has_lengths = context_.hasher.get_orbits().get_algebra() == Algebra::kMajorana && term_count > 0;
+  const double mean_string_length = has_lengths ? static_cast<double>(mode_count) / static_cast<double>(term_count) : 0;
   const uint64_t* sum = sums.data();
   for (CorrectionSeries& series : state_.series) {
     for (size_t snapshot = 0; snapshot < snapshot_count; ++snapshot) {
       CorrectionSeries::LaneValues values{};
       for (double& value : values)
         value = std::ldexp(static_cast<double>(static_cast<int64_t>(*sum++)), terms_.get_state().unit_exponent);
-      series.add_loss(half_period_count + 2 * snapshot, values);
+      series.add_loss(half_period_count + 2 * snapshot, values, mean_string_length);
     }
   }
 }

@@ -170,7 +170,7 @@ void BudgetStepper::record_corrections(RunResult& result) {
     while (corrections.size() < corrector_state_.evaluated_count / periods_per_repetition) {
       const uint64_t period_count = (corrections.size() + 1) * periods_per_repetition;
       corrections.push_back(series.compute_correction(period_count));
-      result.loss_scales[index].push_back(series.compute_loss_scale(period_count));
+      result.loss_scales[index].push_back(series.compute_loss_scale(period_count, schedule_.get_period()->rotation));
     }
   }
 }

@@ -7,10 +7,26 @@
 #include "base/bytes.h"
 
 namespace paulimesh {
+namespace {
 
-void CorrectionSeries::add_loss(uint64_t half_period_count, const LaneValues& values) {
+// The loss of a period is a midpoint rule. If its integrand has the frequency f and grows at the rate k, the relative
+// error is up to (f + k)^2 / 24. Returns the part of that which k adds, at most 1, for a loss of `magnitude` after
+// losses of `previous_total`. See journal/bug-1061-first-losses-of-large-steps.md.
+double compute_growth_share(double magnitude, double previous_total, double period_rotation) {
+  constexpr double kMidpointDivisor = 24;
+  if (previous_total == 0) return 1;
+  // The square of this rate is the relative second difference of a geometric sequence with the totals' ratio.
+  const double root_ratio = std::sqrt(1 + magnitude / previous_total);
+  const double rate = root_ratio - 1 / root_ratio;
+  const double frequency = std::sqrt(kMidpointDivisor * kMidpointErrorFactor) * period_rotation;
+  return std::min(rate * (rate + 2 * frequency) / kMidpointDivisor, 1.0);
+}
+
+}  // namespace
+
+void CorrectionSeries::add_loss(uint64_t half_period_count, const LaneValues& values, double mean_string_length) {
   if (std::ranges::any_of(values, [](double value) { return value != 0; }))
-    losses_.push_back({half_period_count, values});
+    losses_.push_back({half_period_count, values, mean_string_length});
 }
 
 double CorrectionSeries::compute_mean_magnitude(const Loss& loss) const {
@@ -33,14 +49,20 @@ double CorrectionSeries::compute_taper(uint64_t half_lag) const {
 
 // The reference's relative error grows like the cube of the lag, and reaches 1 at the horizon. It also grows with the
 // length of a string, and so with the periods before its loss. A larger budget loses longer strings at shorter lags,
-// which is no gain. So the lag counts as at least the mean of both times, which is half of `period_count`. That belongs
-// to kArithmeticVersion; journal/bug-1060-late-losses-exceed-bar.md has the measurements.
-double CorrectionSeries::compute_faded_share(uint64_t half_lag, uint64_t period_count) const {
-  const double lag = 0.5 * static_cast<double>(half_lag);
+// which is no gain. So the lag counts as at least the mean of both times, which is half of `period_count`.
+//
+// A fermion reference lacks the cumulants of 6 modes, whose number in a string grows like the sixth power of its
+// length. So does the error, from the length at which the cube was calibrated on. These rules belong to
+// kArithmeticVersion; journal/bug-1060-late-losses-exceed-bar.md has the measurements.
+double CorrectionSeries::compute_faded_share(const Loss& loss, uint64_t period_count) const {
+  constexpr double kCalibratedStringLength = 8;
+  const double lag = 0.5 * static_cast<double>(2 * period_count - loss.half_period_count);
   const size_t lane = std::ranges::upper_bound(lags_, lag) - lags_.begin() - 1;
   const double fraction = (lag - lags_[lane]) / (lags_[lane + 1] - lags_[lane]);
   const double weight = lane_weights_[lane] + fraction * (lane_weights_[lane + 1] - lane_weights_[lane]);
-  const double relative_lag = std::min(std::max(lag, 0.5 * static_cast<double>(period_count)) / lags_.back(), 1.0);
+  const double length_ratio = std::max(loss.mean_string_length / kCalibratedStringLength, 1.0);
+  const double effective_lag = std::max(lag, 0.5 * static_cast<double>(period_count)) * length_ratio * length_ratio;
+  const double relative_lag = std::min(effective_lag / lags_.back(), 1.0);
   return 1 - weight * (1 - relative_lag * relative_lag * relative_lag);
 }
 
@@ -60,13 +82,16 @@ double CorrectionSeries::compute_correction(uint64_t period_count) {
   return correction;
 }
 
-LossScale CorrectionSeries::compute_loss_scale(uint64_t period_count) const {
+LossScale CorrectionSeries::compute_loss_scale(uint64_t period_count, double period_rotation) const {
   LossScale scale{.total = expired_magnitude_, .faded = expired_magnitude_};
   for (const Loss& loss : losses_) {
     if (loss.half_period_count >= 2 * period_count) break;
     const double magnitude = compute_mean_magnitude(loss);
+    // A selection's loss, which has an even count, is no integral over a period.
+    const double growth_share =
+        loss.half_period_count % 2 != 0 ? compute_growth_share(magnitude, scale.total, period_rotation) : 0;
     scale.total += magnitude;
-    scale.faded += magnitude * compute_faded_share(2 * period_count - loss.half_period_count, period_count);
+    scale.faded += magnitude * std::max(compute_faded_share(loss, period_count), growth_share);
   }
   return scale;
 }

@@ -12,6 +12,10 @@
 
 namespace paulimesh {
 
+// The correction is a midpoint rule, whose relative error is this multiple of the squared rotation of a period. It
+// belongs to kArithmeticVersion.
+inline constexpr double kMidpointErrorFactor = 4;
+
 // The correction of one initial state after each period, from the reference values of what the operator has lost.
 class CorrectionSeries {
  public:
@@ -24,12 +28,12 @@ class CorrectionSeries {
 
   [[nodiscard]] const std::vector<uint32_t>& get_lags() const { return lags_; }
   // Adds what has left the operator after `half_period_count` half periods, in the units of the observable. The counts
-  // do not descend.
-  void add_loss(uint64_t half_period_count, const LaneValues& values);
+  // do not descend. `mean_string_length` is the mean number of Majorana operators in a stored term, and 0 for spins.
+  void add_loss(uint64_t half_period_count, const LaneValues& values, double mean_string_length = 0);
   // All losses of the first `period_count` periods must have been added. The counts do not descend.
   double compute_correction(uint64_t period_count);
-  // `period_count` is that of the last call of compute_correction.
-  [[nodiscard]] LossScale compute_loss_scale(uint64_t period_count) const;
+  // `period_count` is that of the last call of compute_correction, and `period_rotation` is matrix::Period::rotation.
+  [[nodiscard]] LossScale compute_loss_scale(uint64_t period_count, double period_rotation) const;
   [[nodiscard]] uint64_t count_bytes() const {
     return losses_.size() * sizeof(Loss) + interpolators_.size() * sizeof(LagInterpolator);
   }
@@ -41,15 +45,16 @@ class CorrectionSeries {
   struct Loss {
     uint64_t half_period_count;
     LaneValues values;
+    double mean_string_length;
   };
 
   // Returns the mean over the lanes, without their weights.
   [[nodiscard]] double compute_mean_magnitude(const Loss& loss) const;
   // Returns the share of a loss that the correction includes at a lag below the horizon.
   [[nodiscard]] double compute_taper(uint64_t half_lag) const;
-  // Returns the share of a loss that counts toward LossScale::faded after `period_count` periods, at a lag
-  // below the horizon.
-  [[nodiscard]] double compute_faded_share(uint64_t half_lag, uint64_t period_count) const;
+  // Returns the share of `loss` for which the reference is unreliable after `period_count` periods, at a lag below the
+  // horizon.
+  [[nodiscard]] double compute_faded_share(const Loss& loss, uint64_t period_count) const;
 
   std::vector<uint32_t> lags_;
   std::vector<double> lane_weights_;

@@ -15,7 +15,7 @@ CorrectionSeries make_cancelling_series() {
 
 LossScale advance_series(CorrectionSeries& series, uint64_t period_count) {
   EXPECT_EQ(series.compute_correction(period_count), 0);
-  return series.compute_loss_scale(period_count);
+  return series.compute_loss_scale(period_count, 0);
 }
 
 TEST(CorrectionSeriesTest, LossScaleAddsMagnitudesAndFadesWithTheCubeOfTheLag) {
@@ -33,8 +33,29 @@ TEST(CorrectionSeriesTest, LateLossFadesWithHalfOfThePeriodCount) {
   series.add_loss(26, {1, 3});
   for (const auto& [period_count, faded] : {std::pair{14, 0.686}, {18, 1.458}, {20, 2.0}, {22, 2.0}}) {
     series.compute_correction(period_count);
-    EXPECT_NEAR(series.compute_loss_scale(period_count).faded, faded, 1e-12) << period_count;
+    EXPECT_NEAR(series.compute_loss_scale(period_count, 0).faded, faded, 1e-12) << period_count;
   }
+}
+
+TEST(CorrectionSeriesTest, LossFadesWithTheSixthPowerOfAStringLengthAbove8) {
+  for (const auto& [length, faded] : {std::pair{4, 0.002}, {8, 0.002}, {16, 0.128}, {32, 2.0}}) {
+    CorrectionSeries original({0, 10}, {1, 1});
+    original.add_loss(0, {1, 3}, length);
+    auto series = nlohmann::json(original).get<CorrectionSeries>();
+    series.compute_correction(1);
+    EXPECT_NEAR(series.compute_loss_scale(1, 0).faded, faded, 1e-12) << length;
+  }
+}
+
+TEST(CorrectionSeriesTest, GrowthOfAPeriodsLossCountsAsFaded) {
+  CorrectionSeries series({0, 100'000}, {1, 1});
+  series.add_loss(1, {1, 1});
+  series.add_loss(3, {3, 3});
+  series.compute_correction(2);
+  // The first loss counts in full. The second quadruples the total, which is a rate of 1.5.
+  EXPECT_NEAR(series.compute_loss_scale(2, 0).faded, 1 + 3 * 1.5 * 1.5 / 24, 1e-12);
+  EXPECT_GT(series.compute_loss_scale(2, 0.1).faded, series.compute_loss_scale(2, 0).faded);
+  EXPECT_EQ(series.compute_loss_scale(2, 1).faded, 4);
 }
 
 TEST(CorrectionSeriesTest, LaneWeightsDoNotShrinkALossAndCountAsFaded) {
@@ -43,7 +64,7 @@ TEST(CorrectionSeriesTest, LaneWeightsDoNotShrinkALossAndCountAsFaded) {
   auto series = nlohmann::json(original).get<CorrectionSeries>();
   for (const auto& [period_count, faded] : {std::pair{1, 1.003}, {2, 2.016}, {6, 3.216}, {10, 4.0}}) {
     series.compute_correction(period_count);
-    const LossScale scale = series.compute_loss_scale(period_count);
+    const LossScale scale = series.compute_loss_scale(period_count, 0);
     EXPECT_EQ(scale.total, 4) << period_count;
     EXPECT_NEAR(scale.faded, faded, 1e-12) << period_count;
   }

@@ -17,7 +17,7 @@ void TermEvaluator::reset_sums() {
   for (ReferenceValues& reference : references_) reference.prepare_threads();
 }
 
-std::vector<uint64_t> TermEvaluator::sum_losses(size_t snapshot_count) {
+std::vector<uint64_t> TermEvaluator::sum_losses(size_t snapshot_count, std::span<const uint64_t> extra_words) {
   std::vector<uint64_t> sums(references_.size() * snapshot_count * cumulants::kLaneCount);
   for (const std::vector<StateSums>& thread_sums : thread_sums_) {
     uint64_t* sum = sums.data();
@@ -28,6 +28,7 @@ std::vector<uint64_t> TermEvaluator::sum_losses(size_t snapshot_count) {
       }
     }
   }
+  sums.insert(sums.end(), extra_words.begin(), extra_words.end());
   context_.workers.sum_words(sums);
   return sums;
 }

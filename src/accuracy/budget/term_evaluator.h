@@ -45,8 +45,8 @@ class TermEvaluator {
   }
 
   void reset_sums();
-  // Collective. Returns the sums of all workers, as [state][snapshot][lane].
-  std::vector<uint64_t> sum_losses(size_t snapshot_count);
+  // Collective. Returns the sums of all workers, as [state][snapshot][lane], and then those of `extra_words`.
+  std::vector<uint64_t> sum_losses(size_t snapshot_count, std::span<const uint64_t> extra_words = {});
   // Returns this worker's part of RunStatistics::evaluation_work in the sums since the previous call.
   uint64_t take_evaluation_work() { return std::exchange(evaluation_work_, 0); }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "accuracy/budget/correction_series.h"
 #include "engine/matrix/layer_schedule.h"
 
 namespace paulimesh {
@@ -35,8 +36,6 @@ constexpr double kLostOrderFactor = 0.35;
 // power of the lost share of the squared norm counts, as far as it exceeds kLostNormPerLoss times the losses.
 constexpr double kUnexplainedNormFactor = 0.15;
 constexpr double kLostNormPerLoss = 100;
-// The correction is a midpoint rule, whose relative error is quadratic in the rotation of a period.
-constexpr double kMidpointErrorFactor = 4;
 // Terms near the threshold matter also if the reference has no value for them. Taylor series end at that size too.
 constexpr double kThresholdFactor = 16;
 // Relative to the observable's 1-norm: the rounding of 32-bit coefficients, and its bias in a long run.
