@@ -1,10 +1,12 @@
 """The error bars of term budgets against exact values, in the late steps of quenches."""
 
 import json
+import math
 
 import numpy as np
 import pytest
 
+from benchmarks.accuracy.exact_circuits import solve_circuit
 from benchmarks.accuracy.exact_hubbard import solve_hubbard
 from benchmarks.accuracy.problems import build_hubbard
 from benchmarks.accuracy.release_families import FAMILIES
@@ -84,7 +86,24 @@ def test_bar_covers_a_spin_correlation_in_a_prepared_state(run_job, model, sites
     assert abs(point["estimates"][0][-1] - exact_value) <= point["errors"][0][-1]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1061: the midpoint rule misses a loss that rises tenfold in one period")
+def test_bars_cover_an_ising_quench_from_a_graph_state(run_job):
+    """The state's correlations have seven qubits, so the reference of a budget lacks them (bug 1521)."""
+    qubit_count, repeat, angle = 16, 20, math.pi / 60
+    paulis = [f"Z{site} Z{(site + distance) % qubit_count}" for distance in (1, 3, 5) for site in range(qubit_count)]
+    fields = [{"pauli": f"X{qubit}", "angle": angle / 2} for qubit in range(qubit_count)]
+    preparation = [{"pauli": pauli, "angle": -math.pi / 2} for pauli in paulis]
+    gates = [{"pauli": pauli, "angle": angle} for pauli in paulis] + fields
+    job = {
+        "qubits": qubit_count,
+        "initial_states": ["+" * qubit_count],
+        "observable": [{"pauli": "X0", "coefficient": 1}],
+    }
+    (exact_value,) = solve_circuit(job | {"circuit": {"layers": [preparation, gates * repeat], "repeat": 1}})["values"]
+    job |= {"prepare": {"gates": preparation}, "circuit": {"gates": gates, "repeat": repeat}}
+    (point,) = run_job(job | {"accuracy": {"tolerance": 0.01, "max_terms": 1e4}})["points"]
+    assert abs(point["estimates"][0][-1] - exact_value) <= point["errors"][0][-1]
+
+
 def test_bars_cover_the_first_losses_of_a_large_step(run_job):
     point = run_budgets(run_job, FAMILIES["extended_hubbard_4"]().job, 1e4)
     assert compute_max_error_ratio(point, read_exact_values("extended_hubbard_4")) <= 1

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "accuracy/refinement/budget_calibration.h"
 #include "accuracy/refinement/error_estimate.h"
 #include "circuit/model/input_limits.h"
 #include "circuit/states/prepared_state.h"
@@ -38,18 +39,6 @@ constexpr size_t kTypicalTrustedRatio = 3;  // For progress: of the last budget 
 size_t get_max_budget_state_count(const Program& program) {
   const bool is_sampled = !program.prepared_states.empty() && program.prepared_states.front()->is_sampled();
   return is_sampled ? kThermalChainCount : kMaxBudgetStateCount;
-}
-
-// The error bars of budgets miss the reference's error for strings of 4 or more modes in a state such as a Fermi sea or
-// singlets (journal/bug-1062-quartic-observable-in-prepared-state.md). Gibbs states are exempt, as above.
-bool has_calibrated_error_bars(const Program& program) {
-  if (program.initial_basis->algebra != Algebra::kMajorana) return true;
-  const auto is_quadratic = [](const CompiledTerm& term) { return term.modes.size() <= 2; };
-  const auto is_calibrated = [](const std::shared_ptr<const PreparedState>& state) {
-    return state == nullptr || state->is_diagonal_product() || state->is_sampled();
-  };
-  return std::ranges::all_of(program.observable, is_quadratic) ||
-         std::ranges::all_of(program.prepared_states, is_calibrated);
 }
 
 }  // namespace
