@@ -27,7 +27,8 @@
 //   The reply is a data frame for each record that starts in the range, with the next record's offset as the sequence
 //   number; then an empty one.
 // - Type 6, write file: The payload is the name. The client sends a data frame for each record, then an empty one. The
-//   reply has the payload of a read request for the durable file. Another such request may follow.
+//   reply has the payload of a read request for the durable file. Another such request may follow. If the first
+//   request has sequence number 1, empty replies may precede each reply, while the sync advances.
 //
 // A stream has these channels:
 // - 0, which the lower rank opens. In both directions: a data frame for each message under 32 KiB, and for a longer one

@@ -49,7 +49,7 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
   Connection connection = Connection::connect_to(address, tls, options);
   std::vector<FileReference> references;
   for (const FileUpload& file : files) {
-    send_frame(connection, make_frame(FrameType::kWriteFile, file.name), options);
+    send_frame(connection, make_frame(FrameType::kWriteFile, file.name, {}, kAcceptsProgressReplies), options);
     // A commit has two syncs.
     WaitOptions disk_options{options.timeout + 2 * kDiskStallTimeout, options.cancelled, kMaxUploadRetransmissionCount};
     const auto write_record = [&](std::string record) { send_record(connection, std::move(record), 0, disk_options); };
@@ -59,7 +59,8 @@ std::vector<FileReference> upload_files(const TlsContext* tls, const std::string
     };
     file.produce_content ? file.produce_content(write_piece) : write_piece(file.content);
     send_record(connection, {}, 0, disk_options);
-    const Frame reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, disk_options);
+    Frame reply;
+    while (reply.payload.empty()) reply = receive_frame(connection, FrameType::kReply, kMaxRequestSize, disk_options);
     references.push_back(decode_file_selection(reply.payload).file);
   }
   return references;

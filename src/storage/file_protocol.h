@@ -11,6 +11,9 @@ namespace paulimesh {
 
 // The start of the error with which a server rejects a request that may succeed later.
 inline constexpr std::string_view kBusyErrorPrefix = "the worker is serving its limit";
+// With this sequence number in its first kWriteFile request, a client accepts empty replies before each final one. They
+// show that a sync advances. Servers before 0.9.0 ignore it.
+inline constexpr uint64_t kAcceptsProgressReplies = 1;
 
 // The payload of a kReadFile request, and of the reply to a kWriteFile request.
 struct FileSelection {

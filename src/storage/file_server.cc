@@ -15,6 +15,7 @@ namespace {
 
 // A reader may stall on its own disk or on its import.
 constexpr std::chrono::seconds kTransferTimeout{60};
+constexpr std::chrono::seconds kProgressReplyInterval{1};
 
 std::chrono::milliseconds get_idle_duration(const Connection& connection) {
   tcp_info information{};
@@ -70,7 +71,13 @@ void FileServer::serve_request(Transfer& transfer, const Frame& request) {
       const auto writer = store_.create_file(name);
       receive_records(
           connection, [&](const std::string& record, uint64_t) { writer->append_record(record); }, options);
-      const FileReference reference = store_.commit_file(*writer);
+      auto reply_time = std::chrono::steady_clock::now() + kProgressReplyInterval;
+      const FileReference reference = store_.commit_file(*writer, [&] {
+        const auto now = std::chrono::steady_clock::now();
+        if (request.header.sequence != kAcceptsProgressReplies || now < reply_time) return;
+        reply_time = now + kProgressReplyInterval;
+        send_frame(connection, make_frame(FrameType::kReply, {}), options);
+      });
       send_frame(connection, make_frame(FrameType::kReply, encode_file_selection({reference})), options);
     }
   } catch (const ConnectionClosed&) {

@@ -173,11 +173,11 @@ std::unique_ptr<RecordFileWriter> FileStore::create_file(const std::string& name
                                             [this](const std::string& unused_name) { delete_from_disk(unused_name); });
 }
 
-FileReference FileStore::commit_file(RecordFileWriter& writer) {
+FileReference FileStore::commit_file(RecordFileWriter& writer, const std::function<void()>& report_progress) {
   FileReference reference = writer.get_reference();
   FileStatus status;
   try {
-    status = writer.commit_file();
+    status = writer.commit_file(report_progress);
   } catch (const std::system_error& error) {
     const std::scoped_lock lock(mutex_);
     if (is_disk_failure(error)) mark_all_files_unverified();

@@ -44,7 +44,8 @@ class FileStore {
   // Throws std::invalid_argument unless `name` has at most 200 characters of [A-Za-z0-9._-] and starts with a letter
   // or digit.
   std::unique_ptr<RecordFileWriter> create_file(const std::string& name);
-  FileReference commit_file(RecordFileWriter& writer);
+  // For `report_progress`, see RecordFileWriter.
+  FileReference commit_file(RecordFileWriter& writer, const std::function<void()>& report_progress = nullptr);
   // Throws InvalidFile, after dropping the file from the inventory so that it is copied again.
   void read_records(const FileReference& reference, RecordRange range, const RecordSink& sink);
   // If the disk rejects the deletion, scrub_files repeats it.

@@ -5,6 +5,7 @@
 
 #include "net/listener.h"
 #include "storage/file_client.h"
+#include "storage/file_protocol.h"
 #include "storage/file_server.h"
 #include "storage/simulated_file_system.h"
 
@@ -406,6 +407,34 @@ TEST(FileServerTest, TransfersFilesAndRejectsInvalidRequests) {
               ThrowsMessage<RequestRejected>(HasSubstr("is not on this worker")));
   EXPECT_THROW(upload_files(nullptr, address, {{"directory/name", ""}}, wait), NetworkError);
   EXPECT_THAT(store.list_file_names(), ElementsAre("input", "result"));
+}
+
+TEST(FileServerTest, AnAdvancingSyncSendsProgressRepliesOnlyToAClientThatAcceptsThem) {
+  SimulatedFileSystem disk;
+  std::atomic<int> call_count = 0;
+  disk.write_back_slice = [&] {
+    if (call_count++ % 2 == 1) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+    return true;
+  };
+  FileStore store(disk);
+  FileServer server(store, 16);
+  const Listener listener("127.0.0.1:0", nullptr, [&](Connection connection, const Frame& request) {
+    server.handle_request(std::move(connection), request);
+  });
+  const std::string address = fmt::format("127.0.0.1:{}", listener.get_port());
+  const WaitOptions wait{std::chrono::seconds(60)};
+  for (const uint64_t sequence : {uint64_t{0}, kAcceptsProgressReplies}) {
+    Connection connection = Connection::connect_to(address, nullptr, wait);
+    send_frame(connection, make_frame(FrameType::kWriteFile, "a", {}, sequence), wait);
+    send_record(connection, {}, 0, wait);
+    const auto receive_reply = [&] { return receive_frame(connection, FrameType::kReply, kMaxRequestSize, wait); };
+    if (sequence == kAcceptsProgressReplies) {
+      EXPECT_THAT(receive_reply().payload, IsEmpty());
+    }
+    EXPECT_EQ(decode_file_selection(receive_reply().payload).file.name, "a");
+  }
+  EXPECT_EQ(upload_files(nullptr, address, {{"b", "content"}}, wait).at(0).name, "b");
 }
 
 TEST(FileServerTest, AStalledTransferYieldsItsSlot) {

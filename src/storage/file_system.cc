@@ -24,6 +24,10 @@ constexpr size_t kMinReleasingReadBytes = 64 << 10;
 constexpr uint32_t kReleasedBytes = 8 << 20;
 // More files share one sync of their file system, which also waits for the writes of other programs.
 constexpr size_t kMaxSeparateSyncCount = 16;
+constexpr uint64_t kWritebackSliceBytes = 1 << 20;
+// A fast disk needs queued writes. On a slow one, they would delay all other operations.
+constexpr uint64_t kMaxWritebackWindowBytes = 32 << 20;
+constexpr std::chrono::milliseconds kSlowSliceDuration{200};
 
 FileStatus make_file_status(const struct stat& status) {
   return {static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
@@ -39,6 +43,7 @@ class PosixFile final : public File {
       throw std::system_error(ENOSPC, std::generic_category(), "write " + path_.string());
     }
     writer_.append_bytes(bytes);
+    appended_bytes_ += bytes.size();
   }
 
   std::string read_bytes(uint64_t offset, size_t size) override {
@@ -60,6 +65,24 @@ class PosixFile final : public File {
     return bytes;
   }
 
+  bool write_back_slice() override {
+    if (appended_bytes_ - written_bytes_ <= kWritebackSliceBytes) return false;
+    writer_.flush_bytes();
+    const auto start_time = std::chrono::steady_clock::now();
+    const uint64_t window_end = std::min(written_bytes_ + window_bytes_, appended_bytes_);
+    for (; submitted_bytes_ < window_end; submitted_bytes_ += kWritebackSliceBytes) {
+      if (!try_sync_slice(submitted_bytes_, SYNC_FILE_RANGE_WRITE)) return false;
+    }
+    if (!try_sync_slice(written_bytes_,
+                        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER))
+      return false;
+    written_bytes_ += kWritebackSliceBytes;
+    const bool is_slow = std::chrono::steady_clock::now() - start_time > kSlowSliceDuration;
+    window_bytes_ = std::clamp(is_slow ? window_bytes_ / 2 : window_bytes_ + kWritebackSliceBytes, kWritebackSliceBytes,
+                               kMaxWritebackWindowBytes);
+    return true;
+  }
+
   void sync_contents() override {
     writer_.flush_bytes();
     check_result(fdatasync(descriptor_.get_value()), "sync", path_);
@@ -72,9 +95,22 @@ class PosixFile final : public File {
   }
 
  private:
+  // Returns false if the system call is unavailable. A write error must be thrown, since the kernel reports it once.
+  [[nodiscard]] bool try_sync_slice(uint64_t offset, unsigned flags) const {
+    const int result =
+        sync_file_range(descriptor_.get_value(), static_cast<off_t>(offset), kWritebackSliceBytes, flags);
+    if (result != 0 && errno == ENOSYS) return false;
+    check_result(result, "sync", path_);
+    return true;
+  }
+
   FileDescriptor descriptor_;
   fs::path path_;
   BlockWriter writer_;
+  uint64_t appended_bytes_ = 0;
+  uint64_t submitted_bytes_ = 0;  // The kernel has started to write these,
+  uint64_t written_bytes_ = 0;    // and has finished these.
+  uint64_t window_bytes_ = kWritebackSliceBytes;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -17,7 +17,7 @@ struct FileStatus {
   bool operator==(const FileStatus&) const = default;
 };
 
-// A disk on which one operation takes this long counts as hung.
+// A disk counts as hung if an operation waits this long while no data is written.
 inline constexpr std::chrono::seconds kDiskStallTimeout{12};
 
 class File {
@@ -27,6 +27,9 @@ class File {
   virtual void append_bytes(std::string_view bytes) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual std::string read_bytes(uint64_t offset, size_t size) = 0;
+  // Writes the next slice of the appended bytes to the disk, without making it durable. Returns false instead if at
+  // most one slice is left. Repeated calls before sync_contents show the progress of a slow disk.
+  virtual bool write_back_slice() { return false; }
   virtual void sync_contents() = 0;
   virtual FileStatus get_status() = 0;
 };
@@ -46,6 +49,7 @@ class FileSystem {
   // Makes the contents and names of files durable that another program may have written. They need not exist.
   virtual void sync_files(const std::vector<std::string>& names) = 0;
   virtual std::map<std::string, FileStatus> list_files() = 0;
+  // Returns 0 after an error.
   virtual uint64_t get_free_bytes() = 0;
   // Counts the files that a mount has hidden and that are not yet copied to it. Never waits for the disk or throws.
   [[nodiscard]] virtual uint64_t count_hidden_files() const { return 0; }

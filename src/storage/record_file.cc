@@ -117,9 +117,12 @@ void RecordFileWriter::append_record(std::string_view record) {
 
 FileReference RecordFileWriter::get_reference() const { return {name_, size_ + sizeof(checksum_), checksum_}; }
 
-FileStatus RecordFileWriter::commit_file() {
+FileStatus RecordFileWriter::commit_file(const std::function<void()>& report_progress) {
   if (size_ == kFileHeader.size()) file_->append_bytes(kFileHeader);
   file_->append_bytes(get_object_bytes(checksum_));
+  while (file_->write_back_slice()) {
+    if (report_progress) report_progress();
+  }
   file_->sync_contents();
   const FileStatus status{get_reference().size, file_->get_status().modification_time};
   file_system_.rename_file(temporary_name_, name_);

@@ -37,8 +37,9 @@ class RecordFileWriter {
   // Identifies the file that commit_file would make now.
   [[nodiscard]] FileReference get_reference() const;
   [[nodiscard]] const RecordIndex& get_index() const { return index_; }
-  // Makes the file durable under its name, and returns the status that it must keep.
-  FileStatus commit_file();
+  // Makes the file durable under its name, and returns the status that it must keep. Calls `report_progress`, if it is
+  // set, whenever the disk has written a part.
+  FileStatus commit_file(const std::function<void()>& report_progress = nullptr);
 
  private:
   FileSystem& file_system_;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <functional>
 #include <mutex>
 #include <system_error>
 
@@ -54,7 +55,10 @@ class SimulatedFileSystem final : public FileSystem {
     return listing;
   }
 
-  uint64_t get_free_bytes() override { return is_full ? 0 : UINT32_MAX; }
+  uint64_t get_free_bytes() override {
+    is_query_blocked.wait(true);
+    return is_full ? 0 : UINT32_MAX;
+  }
 
   // The kernel may write a directory without being asked to, so `keeps_names` gives the other possible outcome.
   void lose_power(bool keeps_names) {
@@ -81,6 +85,8 @@ class SimulatedFileSystem final : public FileSystem {
   std::atomic<bool> has_listing_errors = false;
   std::atomic<int> open_error = 0;                         // The errno of open_file.
   std::atomic<int64_t> remaining_write_count = INT64_MAX;  // Later modifications fail.
+  std::atomic<bool> is_query_blocked = false;              // get_free_bytes waits for its notification.
+  std::function<bool()> write_back_slice;                  // Implements that method of all files, if it is set.
 
  private:
   struct Inode {
@@ -105,6 +111,8 @@ class SimulatedFileSystem final : public FileSystem {
       if (owner_.has_read_errors) throw std::system_error(EIO, std::generic_category());
       return offset < inode_->bytes.size() ? inode_->bytes.substr(offset, size) : "";
     }
+
+    bool write_back_slice() override { return owner_.write_back_slice && owner_.write_back_slice(); }
 
     void sync_contents() override {
       const auto lock = owner_.begin_write();
