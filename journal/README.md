@@ -725,6 +725,12 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1151](bug-1151-max-seconds-ignores-layers.md): on a cluster, `max_seconds` ignores a repetition's layer count
 - [1152](bug-1152-extension-after-cancel.md): `extend` with the count of a cancelled extension succeeds and does nothing
 - [1153](bug-1153-gradual-split-pauses-job.md): a split that develops over seconds isolates workers of its larger side
+- [1460](bug-1460-slow-leader-never-evicts.md): a leader whose updates are all late evicts no silent worker
+- [1461](bug-1461-file-system-stall-evicts-worker.md): a stall of 5 s in a network file system evicts the worker
+- [1462](bug-1462-cut-off-leader-beside-stopped-coordinator.md): a leader whose API port is cut keeps leading if a second coordinator is down
+- [1463](bug-1463-isolation-causes-share-deadline.md): the end of one isolation shortens another
+- [1464](bug-1464-leader-changes-hide-silent-copy.md): frequent leader changes hide a copy that never starts
+- [1465](bug-1465-capacity-restarts-never-pause.md): restarts for lack of capacity never pause a job
 - [1200](bug-1200-correlator-bars-miss-coherent-losses.md): correlator bars missed coherent losses
 - [1210](bug-1210-failed-cancel-forgets-job.md): an Estimator's failed `cancel()` could not be repeated
 - [1211](bug-1211-auxiliary-coordinate-ignored.md): labels in an xarray object's auxiliary coordinate were ignored

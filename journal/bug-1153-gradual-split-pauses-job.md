@@ -1,8 +1,13 @@
 # Bug 1153: a split that develops over seconds isolates workers of its larger side
 
-**Open.** No fix has been tried.
-
 - **Found by:** A model, when a fault script's commands were delayed by load.
 - **Symptom:** The job stayed `paused` for 30 to over 60 s after the split was complete, in 5 of 7 runs.
-- **Cause:** Inferred in [the review of the changed tests](changed-tests-0.7.md#a-gradual-split).
-- **Test:** `gradual_split_pauses_job.py`, a slow expected failure.
+- **Cause:** The first failed link isolated a worker of the later larger side. The next attempt had two members on each side,
+  so the probes gave no majority, and one more worker was isolated. By the next failure the first had returned.
+- **Fix:** The leader remembers the failed links for which it has isolated a worker. Until 30 s after that isolation, the
+  worker counts toward the side opposite to them, and it returns once their other ends are all isolated. Of two equal sides,
+  one is isolated at once.
+- **Cost:** If a worker has lost its links to exactly half of the members, and only its probe arrives, a whole half is isolated
+  for 10 s, and not one worker.
+- **Tests:** `SplitTest.AWorkerThatTheFirstFailedLinkIsolatedCountsTowardItsSideAndReturns`,
+  `SplitTest.OneOfTwoEqualSidesIsIsolatedAtOnce`, and the slow `gradual_split_pauses_job.py`.

@@ -7,7 +7,7 @@
 - **Fix:** A final operator whose copy fails counts toward `stall_seconds`, and a new leader shortens the timeouts for the
   pause and for the recomputation by that. The script's job now pauses or succeeds after 14 s.
 - **Limit:** As in bug 364, each leader has to see a copy fail itself. A copy that hangs, while its target reports no
-  unreachable peer, fails only at its own timeout, which starts again under each leader.
+  unreachable peer, fails only at its own timeout, which starts again under each leader; see bug 1464.
 - **Tests:** `tests/faults/capacity/leader_changes_hide_final_copy_stall.py`,
   `ReplicationTest.NewLeadersContinueTheTimeoutOfAFinalOperatorsCopy`. Both fail without the fix.
 - **Cost:** At most five writes of the job's record for each such stall.

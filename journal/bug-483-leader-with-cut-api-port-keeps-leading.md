@@ -11,5 +11,5 @@
 - **Fix:** A follower that fails to connect five times holds an etcd lease whose id follows from both URLs. A lease changes no
   revision, so it is outside that chain. A leader that reaches no follower counts these leases. One follower's direct report now
   suffices if no other reaches the leader, since that follower accepts connections and can replace it.
-- **Left:** A leader whose API port is cut in both directions keeps leading if a second coordinator is down too.
+- **Left:** A leader whose API port is cut in both directions keeps leading if a second coordinator is down too; see bug 1462.
 - **Test:** `tests/faults/recovery/leader_with_cut_api_port_keeps_leading.py`. The case of one follower has no script.

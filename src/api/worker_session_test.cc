@@ -56,5 +56,29 @@ TEST(WorkerSessionTest, JobTextComesFromTheNextLeaderIfTheFirstStopsDuringTheReq
   test_end.count_down();
 }
 
+TEST(WorkerSessionTest, JobTextIsRequestedAgainWhileTheLeaderIsBusy) {
+  std::atomic<int> request_count = 0;
+  std::latch has_polled(1);
+  std::atomic<bool> is_first_poll = true;
+  const HttpServer leader({false, "127.0.0.1", 0}, {}, [&](HttpExchange& exchange) {
+    exchange.read_body(1 << 20);
+    const std::string target(exchange.get_request().target);
+    if (target == kHeartbeatPath) {
+      const HeartbeatReply reply{.leader_term = 1, .interval_seconds = 0.01, .timeout_seconds = 60};
+      return HttpResponse{200, nlohmann::json(reply).dump()};
+    }
+    if (target == kJobTextPath) return ++request_count > 3 ? HttpResponse{200, "job text"} : HttpResponse{429};
+    if (is_first_poll.exchange(false)) has_polled.count_down();
+    return HttpResponse{503};
+  });
+  ClusterConfig config;
+  config.coordinators.push_back(fmt::format("http://127.0.0.1:{}", leader.get_port()));
+  IdleWorkerDelegate delegate;
+  WorkerSession session(config, {}, {}, delegate);
+  session.start_threads();
+  has_polled.wait();
+  EXPECT_EQ(session.fetch_job("job", 1), "job text");
+}
+
 }  // namespace
 }  // namespace paulimesh

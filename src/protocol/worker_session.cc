@@ -37,6 +37,11 @@ constexpr int kMaxAbbreviatedRegistrationCount = 15;
 constexpr std::chrono::seconds kBusyStopReplyTimeout{8};
 constexpr std::chrono::seconds kIdleStopReplyTimeout{1};
 
+// The leader has responded with status 429.
+struct LeaderBusy : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // What the leader has received of an attempt's result.
 struct SentResult {
   RunResult result;
@@ -105,6 +110,10 @@ class WorkerSession::Implementation {
       try {
         // A new connection to a leader aborts this client's requests, so none waits for a paused leader.
         return post_message(poll_client_, kJobTextPath, dump_json(request), kFetchTimeout, kFetchTimeout);
+      } catch (const LeaderBusy&) {
+        // It is sending job files to other workers.
+        lock.lock();
+        if (changed_.wait_for(lock, kRetryDelay, [&] { return is_stopping_; })) throw;
       } catch (const std::runtime_error&) {
         lock.lock();
         changed_.wait(lock, [&] { return is_stopping_ || is_connected_; });
@@ -130,6 +139,7 @@ class WorkerSession::Implementation {
     // A large result takes the leader time to parse.
     timeout += std::chrono::milliseconds(request.body.size() / kMinBytesPerMillisecond);
     HttpResponse response = client.send_request(request, timeout, retry_duration);
+    if (response.status == 429) throw LeaderBusy(fmt::format("{} returned status 429: {}", path, response.body));
     if (response.status != 200) {
       throw std::runtime_error(fmt::format("{} returned status {}: {}", path, response.status, response.body));
     }

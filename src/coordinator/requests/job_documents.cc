@@ -11,6 +11,7 @@
 #include "coordinator/state/lost_data.h"
 #include "coordinator/state/previous_result.h"
 #include "coordinator/state/request_error.h"
+#include "coordinator/state/stalls.h"
 #include "protocol/random_id.h"
 #include "worker/operator_export.h"
 
@@ -19,6 +20,12 @@ namespace {
 
 constexpr uint64_t kReadingBytes = 512 << 20;
 constexpr uint64_t kStreamBytes = 16 << 20;  // A slice of a file, and the buffers behind it.
+// Shorter than a worker's timeout for a response.
+constexpr std::chrono::seconds kJobTextAdmissionTimeout{4};
+// More transfers would exceed a holder's limit, and share the link so that each slice takes longer than that timeout.
+constexpr uint64_t kRelayedJobFileCount = 6;
+// Socket buffers accept less than this, so a longer response has been arriving at its worker.
+constexpr uint64_t kMaxUndeliveredBytes = 8 << 20;
 constexpr uint64_t kUsualExportBytes = 128 << 20;
 constexpr uint64_t kExportingBytes = 6 * kUsualExportBytes;
 constexpr uint64_t kWaitingExportBytes = 256 << 20;
@@ -196,7 +203,8 @@ void write_job_input(Leader& leader, const Principal& principal, const std::stri
 
 void write_job_text(Leader& leader, const JobTextRequest& request, const TextSink& sink) {
   // Users' downloads must not delay the start of a job.
-  static MemoryGate gate("sending jobs to workers", kReadingBytes);
+  static MemoryGate inline_gate("sending jobs to workers", kReadingBytes);
+  static MemoryGate relay_gate("relaying job files to workers", kRelayedJobFileCount * kStreamBytes);
   FileReference input;
   {
     const auto state = leader.get_shared_state().lock_as_leader();
@@ -207,8 +215,23 @@ void write_job_text(Leader& leader, const JobTextRequest& request, const TextSin
     }
     input = job->second.record->input;
   }
-  const auto ticket = gate.acquire_ticket(std::min(input.size, kStreamBytes));
-  leader.get_blob_streams().read_blob(input, sink);
+  MemoryGate::Ticket ticket;
+  try {
+    ticket = is_inline(input) ? inline_gate.acquire_ticket(input.size, kJobTextAdmissionTimeout)
+                              : relay_gate.acquire_ticket(kStreamBytes, kJobTextAdmissionTimeout);
+  } catch (const RequestError& error) {
+    // Other transfers are advancing, or time out. After this status, the worker asks again.
+    throw RequestError(RequestErrorKind::kTooManyJobs, error.what());
+  }
+  uint64_t sent_bytes = 0;
+  auto report_time = SharedState::Clock::now();
+  leader.get_blob_streams().read_blob(input, [&](std::string_view text) {
+    sink(text);
+    sent_bytes += text.size();
+    if (sent_bytes <= kMaxUndeliveredBytes || SharedState::Clock::now() < report_time) return;
+    report_time = SharedState::Clock::now() + std::chrono::seconds(1);
+    record_job_file_progress(*leader.get_shared_state().lock_state(), request.job_id);
+  });
 }
 
 void write_job_progress(Leader& leader, const Principal& principal, const std::string& job_id, const TextSink& sink) {

@@ -58,6 +58,7 @@ void Coordinator::replace_term(std::shared_ptr<Leader> term) {
 void Coordinator::update_leadership() {
   std::erase_if(ended_terms_, [](const auto& term) { return term.use_count() == 1; });
   monitor_.set_leading(leadership_.term != nullptr);
+  monitor_.set_lacks_workers(leadership_.term && leadership_.term->has_lost_other_machines());
   if (monitor_.take_failure() && leadership_.term) {
     log_warning("leader_unreachable", {{"message", "the other coordinators cannot connect to " + options_.url}});
     is_unreachable_ = true;

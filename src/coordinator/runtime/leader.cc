@@ -154,7 +154,9 @@ void Leader::run_update_loop() {
     if (!shared_.has_lease()) continue;
     const auto start_time = SharedState::Clock::now();
     const bool was_adopting = state->adoption_deadline.has_value();
+    state->quorum_confirmed_at = shared_.get_lease_confirmation_seconds();
     update_cluster(*state);
+    has_lost_other_machines_ = has_lost_remote_machines(*state);
     // The missing writes may have used this term's numbers. The next term is above theirs.
     if (state->cluster.accepted_term >= state->cluster.leader_term && state->durable_write_count == state->write_count)
       throw LeadershipLost("the accepted catalog lacks writes of this leader term or a later one");

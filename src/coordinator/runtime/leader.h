@@ -28,6 +28,8 @@ class Leader {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether the term has ended because it could not load its records from two etcd members.
   [[nodiscard]] bool lacks_second_member() const { return lacks_second_member_; }
+  // The result of has_lost_remote_machines in the last update.
+  [[nodiscard]] bool has_lost_other_machines() const { return has_lost_other_machines_; }
   SharedState& get_shared_state() { return shared_; }
   BlobStore& get_blob_store() { return blobs_; }
   [[nodiscard]] const BlobStreams& get_blob_streams() const { return streams_; }
@@ -59,6 +61,7 @@ class Leader {
   PlanPacker plan_packer_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> lacks_second_member_ = false;
+  std::atomic<bool> has_lost_other_machines_ = false;
   std::vector<std::jthread> threads_;
 };
 

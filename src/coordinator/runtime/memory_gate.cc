@@ -24,6 +24,7 @@
 // - Writing a result: Three batches or points for each cutoff. Results above 8 MiB are written one at a time. Up to
 //   eight others that need workers are written concurrently, and those that wait for a slow worker let the rest pass.
 // - Sending results and progress: 512 MiB, plus one request.
+// - Sending job files to workers: 512 MiB of those in etcd, and seven of the others at a time.
 // - Exports: Seven at a time, and four for one user. Those with a large circuit or with `largest` above 10,000 take
 //   turns, and `largest` may take 2 GiB. Waiting ones hold 256 MiB, plus one.
 //
@@ -34,7 +35,6 @@
 namespace paulimesh {
 namespace {
 
-constexpr std::chrono::seconds kAdmissionTimeout{30};
 constexpr std::chrono::seconds kRequestActionTimeout{300};
 constexpr std::chrono::milliseconds kClientCheckInterval{500};
 
@@ -58,7 +58,7 @@ bool MemoryGate::can_admit_task(const std::string& user, uint64_t byte_count) co
   return !has_oversize_task_ && (user != last_oversize_user_ || std::ranges::none_of(waiting_tasks_, has_precedence));
 }
 
-MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count) {
+MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count, std::chrono::seconds timeout) {
   const std::string user = RequestScope::get_user();
   std::function<void()> preempt_task = RequestScope::make_preemption_trigger();
   const auto start_time = std::chrono::steady_clock::now();
@@ -72,7 +72,7 @@ MemoryGate::Ticket MemoryGate::acquire_ticket(uint64_t byte_count) {
           !bytes_by_user_.contains(user)) {
         preempt_oversize_task_();
       }
-      if (wait_duration < kAdmissionTimeout) continue;
+      if (wait_duration < timeout) continue;
       throw RequestError(RequestErrorKind::kUnavailable,
                          fmt::format("the coordinator is {} up to its memory limit", activity_));
     }

@@ -29,8 +29,8 @@ class MemoryGate {
         preemption_delay_(preemption_delay),
         free_bytes_(capacity_bytes) {}
 
-  // Waits for room. Throws RequestError after a timeout, or when the client of this thread's request has gone.
-  Ticket acquire_ticket(uint64_t byte_count);
+  // Waits for room. Throws RequestError after `timeout`, or when the client of this thread's request has gone.
+  Ticket acquire_ticket(uint64_t byte_count, std::chrono::seconds timeout = std::chrono::seconds(30));
 
   // Runs `action`, whose memory is not known beforehand, under a heap limit of `usual_bytes`. If that is too little, it
   // repeats it as the oversize task under `max_bytes`. Sets `retained_bytes` to what the action has left allocated.

@@ -93,7 +93,8 @@ bool ReachabilityMonitor::confirm_unreachable(const std::stop_token& stop_token)
   if (has_failed_follower) return true;
   const size_t complaint_count =
       std::ranges::count_if(follower_urls_, [&](const std::string& url) { return has_complaint(url); });
-  return 2 * complaint_count > follower_urls_.size() + 1;
+  // A single complaint may be due to the follower's own link, which would not also silence other machines' workers.
+  return 2 * complaint_count > follower_urls_.size() + 1 || (complaint_count > 0 && lacks_workers_);
 }
 
 void ReachabilityMonitor::run_query_loop(const std::stop_token& stop_token) {

@@ -36,8 +36,10 @@ class ReachabilityMonitor {
 
   // Only a leader sends queries.
   void set_leading(bool is_leading) { is_leading_ = is_leading; }
-  // Returns true once after no follower has connected for several seconds, while one that could replace the leader, or
-  // a majority of all coordinators, has failed to.
+  // `lacks_workers` is that the leader has lost the workers of all other machines at once.
+  void set_lacks_workers(bool lacks_workers) { lacks_workers_ = lacks_workers; }
+  // Returns true once after no follower has connected for several seconds, while one that could replace the leader, a
+  // majority of all coordinators, or one follower and the workers, have failed to.
   [[nodiscard]] bool take_failure() { return has_failure_.exchange(false); }
 
  private:
@@ -53,6 +55,7 @@ class ReachabilityMonitor {
   std::vector<std::string> follower_urls_;
   EtcdClient etcd_;
   std::atomic<bool> is_leading_ = false;
+  std::atomic<bool> lacks_workers_ = false;
   std::atomic<bool> has_failure_ = false;
   std::jthread thread_;
 };

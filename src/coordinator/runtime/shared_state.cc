@@ -80,6 +80,11 @@ SharedState::SharedState(const ControlOptions& options, EventSink event_sink)
   state_.options = options;
 }
 
+void SharedState::set_lease_deadline(Clock::time_point deadline) {
+  lease_confirmed_at_ = get_seconds<Clock>() + clock_offset_seconds_;
+  lease_deadline_ = deadline;
+}
+
 void SharedState::check_lease() const {
   if (!has_lease()) {
     throw RequestError(RequestErrorKind::kUnavailable, "etcd has not renewed the leader's lease in time");

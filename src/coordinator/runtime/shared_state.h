@@ -57,7 +57,10 @@ class SharedState {
   Lock lock_as_leader();
   Lock lock_state() { return Lock(*this); }
 
-  void set_lease_deadline(Clock::time_point deadline) { lease_deadline_ = deadline; }
+  // Call it directly after each read from etcd's quorum that confirms the lease.
+  void set_lease_deadline(Clock::time_point deadline);
+  // On the clock of ClusterState::now.
+  [[nodiscard]] double get_lease_confirmation_seconds() const { return lease_confirmed_at_; }
   [[nodiscard]] bool has_lease() const { return !has_ended_ && Clock::now() < lease_deadline_.load(); }
   void end_term();
   [[nodiscard]] bool has_ended() const { return has_ended_; }
@@ -68,6 +71,7 @@ class SharedState {
   const EventSink event_sink_;
   const double clock_offset_seconds_;  // Unix time minus the steady clock's time.
   std::atomic<Clock::time_point> lease_deadline_;
+  std::atomic<double> lease_confirmed_at_ = 0;
   std::atomic<bool> has_ended_ = false;
   std::mutex mutex_;
   ClusterState state_;

@@ -49,7 +49,7 @@ struct WorkerState {
   std::set<uint64_t> reported_attempt_ids;
   // By attempt id: the jobs of the attempts that the leader has removed, and that the worker may still be running.
   std::map<uint64_t, std::string> removed_attempt_jobs;
-  double isolated_until = 0;  // Until then it is left out, since links between it and its peers failed.
+  double isolated_until = 0;  // Until then it is left out: the latest end in `health.isolations`.
   uint32_t isolation_count = 0;
   WorkerHealth health;
   WorkerLinks links;
@@ -239,6 +239,7 @@ struct ClusterState {
   CatalogState catalog;
   double now = 0;
   double updated_at = 0;
+  std::optional<double> quorum_confirmed_at;  // When the response to a read from etcd's quorum last arrived.
   // While it is set, the leader adopts the workers' attempts and decides nothing.
   std::optional<double> adoption_deadline;
   bool has_lost_worker = false;  // During the adoption: a worker has restarted or is missing.

@@ -153,7 +153,7 @@ void attribute_crash(ClusterState& state, WorkerState& worker, const std::option
     // The fault may be the machine's, so the job has to try another.
     if (history.attempt_ids.size() > 1 && history.machines.size() == 1 &&
         has_other_machine(state, job->second, worker.get_identity().machine)) {
-      isolate_worker(state, worker, "crashing repeatedly");
+      isolate_worker(state, worker, IsolationCause::kCrashes, "crashing repeatedly");
     }
   }
 }

@@ -9,8 +9,18 @@
 
 namespace paulimesh {
 
+enum class IsolationCause : uint8_t { kPeerLinks, kLeaderLink, kCrashes, kFullDisk, kDiskFault };
+
+struct Isolation {
+  double ends_at = 0;
+  std::string reason;  // Follows "NAME is".
+};
+
 struct WorkerHealth {
-  std::string isolation_reason;  // Follows "NAME is", while the worker is isolated.
+  std::map<IsolationCause, Isolation> isolations;
+  std::string isolation_reason;  // Of the one that ends last.
+  // Its links with these workers had failed when it was last isolated for kPeerLinks.
+  std::set<std::string> failed_peer_names;
   // The free space with which its disk rejected a final write. The isolation ends once there is much more.
   std::optional<uint64_t> insufficient_disk_bytes;
   std::optional<double> write_paused_at{};  // When a run was last paused at a final write that its disk rejects.
@@ -23,6 +33,8 @@ struct WorkerLinks {
   std::optional<double> unacknowledged_since;       // When the leader first sent a later one.
   bool has_earlier_session = false;                 // Its process has had orders before.
   bool has_failed_probe = false;                    // Before its registration with a new leader.
+  double silent_since = 0;  // The last heartbeat's time, plus the time in which the leader could receive none.
+  bool has_restarted_timeout = false;  // Since that heartbeat, a stall of the leader has reset `silent_since`.
 };
 
 // What disk_pressure.h knows of a worker.
@@ -52,6 +64,7 @@ struct PendingSaves {
 struct JobStall {
   uint32_t inherited_seconds = 0;  // JobRecord::stall_seconds of the earlier leaders, until the stall ends.
   std::optional<double> observed_at;
+  double job_file_sent_at = 0;  // When a long transfer of the job file to a worker last advanced.
 };
 
 // An attempt or pilot that a worker had when its session ended.
@@ -89,7 +102,9 @@ struct RunRecovery {
   double progressed_at = 0;  // The last time that an attempt completed a step or kept computing.
   uint64_t step_index = 0;   // At that time.
   std::optional<double> steady_since;
-  double first_interrupted_at = 0;                 // Since the run last saved a layer.
+  double first_interrupted_at = 0;      // Since the run last saved a layer.
+  uint32_t capacity_restart_count = 0;  // From the saved step `capacity_restart_step_index`.
+  uint64_t capacity_restart_step_index = 0;
   std::string last_interruption;                   // Its cause.
   std::optional<double> failure_interval_seconds;  // See AttemptPlan.
   std::optional<double> unreadable_since;          // No attempt has been able to read its checkpoint since.
@@ -97,6 +112,8 @@ struct RunRecovery {
   std::string stall_reason;             // Unless it is empty the run counts as paused, although it keeps trying.
   bool awaits_delivery = false;         // `stall_reason` is that a member lacks its order or the job file.
   bool has_completed_delivery = false;  // This leader has seen an attempt whose members all had both.
+  size_t fetching_member_count = 0;     // The members that were waiting for the job file in the last update.
+  double job_file_received_at = 0;      // When that number last fell.
   std::string suspect_worker;           // The member that lacks one, if the cause is likely to be its link.
 };
 

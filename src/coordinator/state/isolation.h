@@ -8,12 +8,12 @@ namespace paulimesh {
 
 inline constexpr double kDeliveryTimeoutSeconds = 20;
 
-// The duration doubles with each repetition. `reason` follows "NAME is".
-void isolate_worker(ClusterState& state, WorkerState& worker, std::string reason);
+// The duration doubles with each repetition. Isolations for other causes keep their ends. `reason` follows "NAME is".
+void isolate_worker(ClusterState& state, WorkerState& worker, IsolationCause cause, std::string reason);
 // Isolates the only holder of `file` if several workers have failed to copy it.
 void isolate_unreachable_holder(ClusterState& state, const FileState& file);
 // Isolates the smaller side of a split between the attempt's members, or else the worker that most of their failed
-// links lead to or from.
+// links lead to or from. Readmits the workers that an earlier stage of the split has isolated on its larger side.
 void isolate_unreachable_worker(ClusterState& state, const ActiveAttempt& attempt);
 // Whether the worker's desired state has not reached it within kDeliveryTimeoutSeconds.
 bool lacks_desired_state(const ClusterState& state, const WorkerState& worker);

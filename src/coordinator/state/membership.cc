@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include <fmt/format.h>
 
@@ -195,11 +196,37 @@ bool has_most_previous_processes(const ClusterState& state) {
 
 bool is_silent_member(const ClusterState& state, const WorkerState& worker) {
   return worker.is_up && !worker.attempt_ids.empty() &&
-         state.now > worker.heartbeat_at + state.options.worker_timeout_seconds / 2;
+         state.now > worker.links.silent_since + state.options.worker_timeout_seconds / 2;
 }
 
 bool is_awaited(const WorkerState& worker) {
   return worker.record.was_up && !worker.is_up && !worker.links.has_failed_probe;
+}
+
+// Whether neither etcd's quorum nor most machines' workers have reached the leader since `start_time`.
+bool is_leader_cut_off(const ClusterState& state, double start_time) {
+  if (state.quorum_confirmed_at.value_or(state.now) >= start_time) return false;
+  std::map<std::string_view, bool> has_heartbeat;  // By machine.
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.record.was_up) has_heartbeat[worker.get_identity().machine] |= worker.heartbeat_at >= start_time;
+  }
+  return 2 * std::ranges::count(has_heartbeat | std::views::values, true) <= std::ssize(has_heartbeat);
+}
+
+// Returns the part of the time since the last update in which the leader may have been unable to receive heartbeats.
+double measure_unobserved_seconds(const ClusterState& state) {
+  const double interval_seconds = state.options.worker_timeout_seconds / kHeartbeatsPerTimeout;
+  const double elapsed_seconds = state.now - state.updated_at;
+  if (is_leader_cut_off(state, state.now - std::max(2 * interval_seconds, elapsed_seconds))) return elapsed_seconds;
+  // A stall counts as one heartbeat interval, so that the timeouts also expire if all updates are late.
+  return elapsed_seconds > 2 * interval_seconds ? elapsed_seconds - interval_seconds : 0;
+}
+
+void postpone_worker_timeouts(const ClusterState& state, WorkerLinks& links, double seconds) {
+  // The worker has to find the leader again, so it gets the whole timeout, but only once for each heartbeat.
+  const bool is_repeated = std::exchange(links.has_restarted_timeout, true);
+  links.silent_since = is_repeated ? std::min(links.silent_since + seconds, state.now) : state.now;
+  if (links.unacknowledged_since) *links.unacknowledged_since += seconds;
 }
 
 void end_adoption(ClusterState& state) {
@@ -233,7 +260,8 @@ HeartbeatReply apply_heartbeat(ClusterState& state, Heartbeat heartbeat, bool& n
   reply.needs_registration = worker == nullptr;
   if (worker == nullptr) return reply;
   worker->sequence_number = heartbeat.sequence_number;
-  worker->heartbeat_at = state.now;
+  worker->heartbeat_at = worker->links.silent_since = state.now;
+  worker->links.has_restarted_timeout = false;
   reply.store_id = state.cluster.store_id;
   reply.catalog_version = find_published_version(state);
   needs_update = heartbeat.registration || !heartbeat.file_changes.empty() || !heartbeat.report.pilots.empty();
@@ -303,17 +331,12 @@ void begin_adoption(ClusterState& state) {
 
 void update_membership(ClusterState& state) {
   const double timeout_seconds = state.options.worker_timeout_seconds;
-  // Time in which the leader itself was stalled or had no lease does not count against the workers.
-  const double elapsed_seconds = state.now - state.updated_at;
-  const double stall_seconds = elapsed_seconds > timeout_seconds / 3 ? elapsed_seconds : 0;
+  const double stall_seconds = measure_unobserved_seconds(state);
   bool awaits_worker = false;
   bool lacks_worker = false;
   for (auto& [name, worker] : state.workers) {
-    if (stall_seconds > 0) {
-      worker.heartbeat_at = state.now;
-      if (worker.links.unacknowledged_since) *worker.links.unacknowledged_since += stall_seconds;
-    }
-    if (worker.is_up && state.now > worker.heartbeat_at + timeout_seconds) evict_worker(state, worker);
+    if (stall_seconds > 0) postpone_worker_timeouts(state, worker.links, stall_seconds);
+    if (worker.is_up && state.now > worker.links.silent_since + timeout_seconds) evict_worker(state, worker);
     update_disk_isolation(state, worker);
     if (lacks_desired_state(state, worker)) isolate_unresponsive_worker(state, worker);
     awaits_worker |= is_awaited(worker);
@@ -325,6 +348,24 @@ void update_membership(ClusterState& state) {
   if (!is_complete && state.now <= *state.adoption_deadline) return;
   state.has_lost_worker |= lacks_worker;
   end_adoption(state);
+}
+
+bool has_lost_remote_machines(const ClusterState& state) {
+  std::set<std::string_view> live_machines;
+  std::map<std::string_view, double> loss_times;  // By machine.
+  double last_loss_time = 0;
+  for (const auto& [name, worker] : state.workers) {
+    const std::string& machine = worker.get_identity().machine;
+    if (worker.is_up) live_machines.insert(machine);
+    if (live_machines.size() > 1) return false;
+    if (worker.is_up || worker.stability.loss_times.empty()) continue;
+    loss_times[machine] = std::max(loss_times[machine], worker.stability.loss_times.back());
+    last_loss_time = std::max(last_loss_time, loss_times[machine]);
+  }
+  return std::ranges::count_if(loss_times, [&](const auto& entry) {
+           return !live_machines.contains(entry.first) &&
+                  entry.second >= last_loss_time - 2 * state.options.worker_timeout_seconds;
+         }) > 1;
 }
 
 void set_worker_draining(ClusterState& state, const std::string& name, bool is_draining) {

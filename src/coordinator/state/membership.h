@@ -26,8 +26,11 @@ void record_failed_probe(ClusterState& state, const std::string& name, bool is_p
 
 // Makes a new leader wait for the workers that were up, and adopt their attempts.
 void begin_adoption(ClusterState& state);
-// Ends the adoption when it is due, and evicts silent workers.
+// Ends the adoption when it is due, and evicts silent workers. Time in which the leader was stalled or cut off is no
+// evidence against them.
 void update_membership(ClusterState& state);
+// Whether at most one machine has live workers, after the last evictions have hit several machines at the same time.
+bool has_lost_remote_machines(const ClusterState& state);
 
 // These throw RequestError.
 void set_worker_draining(ClusterState& state, const std::string& name, bool is_draining);

@@ -234,6 +234,8 @@ void handle_capacity_report(ClusterState& state, ActiveJob& job, uint32_t run_in
     run.refusal.reset();
     handle_capacity_error(state, *job.record, run, attempt, member, error);
   }
+  if (count_capacity_restart(run.recovery, checkpoint != nullptr ? checkpoint->step_index : 0))
+    return recover_run(state, job, run_index, error.message);
   run.is_recovering = true;
   end_attempt(state, run);
 }

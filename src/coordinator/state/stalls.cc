@@ -13,10 +13,11 @@
 // The reaction to each fault that stalls a job; docs/guarantees.md has the promise. isolation.cc, crashes.cc,
 // disk_pressure.cc and unstable_workers.cc implement parts of it.
 //
-// - A read or write has not returned for 12 s (a sync gets 1 s more for each 20 MB): The worker is `isolated` until the
-//   disk responds, and its runs restart from their saved layers.
-// - A sync has not returned for 20 s, but is within that allowance: Copies go to other workers. A job that waits for
-//   the sync pauses, and loses no work.
+// - A read or write has not returned for 12 s (a sync gets 1 s more for each 20 MB), and the disk has written no data
+//   in that time: The worker is `isolated` until the disk responds, and its runs restart from their saved layers. A
+//   large file is written back in slices of 1 MiB before its sync, so a slow disk shows its progress.
+// - An operation has not returned for 20 s, but the disk does not count as hung: Copies go to other workers. A job that
+//   waits for the sync pauses, and loses no work.
 // - A disk fails its probe, which runs every 2 s: Its files are copied again. If another worker is usable, this one is
 //   `isolated` until the disk works, and its runs leave it.
 // - Three workers, or both others, cannot copy a file from its only holder: The holder is `isolated`. A final operator
@@ -35,16 +36,17 @@
 //   have computed. If a job without `keep_operator` can get no other memory, the paused run is discarded, and later
 //   restarts from its saved layer.
 // - Links between workers fail: The smaller side of a split, or else the worker with the most failed links, is
-//   `isolated`, for 10 to 160 s.
+//   `isolated`, for 10 to 160 s. So is one of two equal sides. Workers that were just isolated count toward their side.
 // - A worker's heartbeats pass, but its order or the job file has not reached it after 20 s, as with a wrong MTU on its
 //   link or the leader's: A job that waits for it pauses, and names the worker. If two other machines are usable, the
-//   worker is `isolated`, and the retry omits it.
+//   worker is `isolated`, and the retry omits it. The 20 s start again whenever a delivery of the job file advances.
 // - The leader cannot reach the data port of the workers with a job's long results: The job pauses. Jobs that do not
 //   need those workers go on.
 // - The saved layer is on live workers, but cut off: The job pauses. `resume --from-start` and
 //   `checkpoint.restart_timeout_seconds` recompute it.
 // - A run is interrupted twice without a step in 10 s, or five times without saving a layer: The job pauses, and keeps
-//   trying. From the third interruption without a save, its message names the cause.
+//   trying. From the third interruption without a save, its message names the cause. Restarts for lack of capacity
+//   count after the twelfth.
 // - A worker is lost three times in ten minutes, and interrupts a spread run: It gets no runs for four of its mean
 //   intervals between losses, unless a job needs its memory. It stays `up` and stores files, and `workers` shows the
 //   reason. Planned stops and crashes by a job do not count, and a new leader counts again.
@@ -56,6 +58,8 @@ namespace {
 constexpr double kStallSeconds = 10;
 // After this many interruptions a run is stalled even if it repeats steps between them.
 constexpr uint32_t kMaxInterruptionCount = 5;
+// Growing a run to all workers and trying its fallbacks usually takes fewer restarts.
+constexpr uint32_t kMaxCapacityRestartCount = 12;
 constexpr double kSlowSyncSeconds = 4;
 // JobRecord::stall_seconds is a multiple of this, which bounds the writes for one stall.
 constexpr uint32_t kStallResolutionSeconds = 5;
@@ -99,16 +103,41 @@ bool lacks_order_or_job_file(const MemberState& member) {
   return !member.report || member.report->obstacle == StallCause::kJobFile;
 }
 
+// Returns since when the attempt has waited for an order or the job file without progress.
+double get_delivery_wait_start(const ClusterState& state, const RunRecovery& recovery, const ActiveAttempt& attempt) {
+  if (!std::ranges::all_of(attempt.members, [](const MemberState& member) { return member.report.has_value(); }))
+    return attempt.epoch_started_at;
+  return std::max({attempt.epoch_started_at, recovery.job_file_received_at,
+                   state.active_jobs.at(attempt.plan->job_id).stall.job_file_sent_at});
+}
+
+// Returns the target of a required copy of which no target reports the order, as if it had not arrived.
+const WorkerState* find_silent_copy_target(const ClusterState& state, const JobRecord& record,
+                                           const CheckpointRecord& checkpoint) {
+  const uint32_t copy_count = get_required_copy_count(state, record.settings.copy_count);
+  for (const FileReference& file : checkpoint.files) {
+    if (count_copies(state, file.name) >= copy_count || !is_being_copied(state, file.name)) continue;
+    const auto& orders = state.files.at(get_file_job_id(state, file.name)).at(file.name).copy_orders;
+    if (std::ranges::none_of(orders,
+                             [&](const auto& order) { return order.first->report.copied_bytes.contains(file.name); }))
+      return orders.begin()->first;
+  }
+  return nullptr;
+}
+
 // Returns for how long this leader has seen a fault keep the run from advancing.
 double measure_stall_seconds(const ClusterState& state, const JobRecord& record, const ActiveRun& run) {
-  if (run.pending_outcome && run.pending_checkpoint && describe_copy_failure(state, record, *run.pending_checkpoint))
+  if (run.pending_outcome && run.pending_checkpoint &&
+      (describe_copy_failure(state, record, *run.pending_checkpoint) ||
+       find_silent_copy_target(state, record, *run.pending_checkpoint) != nullptr)) {
     return state.now - run.waiting_since;
+  }
   if (run.attempt_id == 0) return 0;
   const ActiveAttempt& attempt = state.attempts.at(run.attempt_id);
   const RunRecovery& recovery = run.recovery;
   double stalled_since = recovery.blocked_since.value_or(state.now);
   if (std::ranges::any_of(attempt.members, lacks_order_or_job_file))
-    stalled_since = std::min(stalled_since, attempt.epoch_started_at);
+    stalled_since = std::min(stalled_since, get_delivery_wait_start(state, recovery, attempt));
   if (run.interruption_count > 0 && recovery.progressed_at < attempt.started_at)
     stalled_since = std::min(stalled_since, recovery.progressed_at);
   return state.now - stalled_since;
@@ -119,6 +148,9 @@ double measure_stall_seconds(const ClusterState& state, const JobRecord& record,
 void track_delivery(const ClusterState& state, RunRecovery& recovery, const ActiveAttempt& attempt) {
   const auto waiting = std::ranges::find_if(attempt.members, lacks_order_or_job_file);
   const std::string& job_id = attempt.plan->job_id;
+  const size_t fetching_count = std::ranges::count_if(attempt.members, lacks_order_or_job_file);
+  if (fetching_count < std::exchange(recovery.fetching_member_count, fetching_count))
+    recovery.job_file_received_at = state.now;
   // After a delivery under this leader, the inherited stall has another cause.
   const double timeout_seconds = recovery.has_completed_delivery
                                      ? kDeliveryTimeoutSeconds
@@ -128,7 +160,7 @@ void track_delivery(const ClusterState& state, RunRecovery& recovery, const Acti
     const bool is_interrupted = std::ranges::any_of(
         attempt.members, [](const MemberState& member) { return member.report->phase == AttemptPhase::kInterrupted; });
     if (!is_interrupted && std::exchange(recovery.awaits_delivery, false)) recovery.stall_reason.clear();
-  } else if (state.now > attempt.epoch_started_at + timeout_seconds) {
+  } else if (state.now > get_delivery_wait_start(state, recovery, attempt) + timeout_seconds) {
     recovery.awaits_delivery = true;
     // The leader itself may be unable to read a job file that is on the workers.
     const bool is_link_suspect = !waiting->report || is_inline(state.jobs.at(job_id).record.input) ||
@@ -165,6 +197,11 @@ void track_attempt_progress(const ClusterState& state, ActiveRun& run, const Act
   if (run.interruption_count < kMaxInterruptionCount || steady_seconds > 2 * kStallSeconds) {
     recovery.stall_reason.clear();
   }
+}
+
+void record_job_file_progress(ClusterState& state, const std::string& job_id) {
+  if (const auto job = state.active_jobs.find(job_id); job != state.active_jobs.end())
+    job->second.stall.job_file_sent_at = state.now;
 }
 
 std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt) {
@@ -243,6 +280,12 @@ void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt
           : describe_interruptions(interruption_count, reason);
 }
 
+bool count_capacity_restart(RunRecovery& recovery, uint64_t saved_step_index) {
+  if (std::exchange(recovery.capacity_restart_step_index, saved_step_index) != saved_step_index)
+    recovery.capacity_restart_count = 0;
+  return ++recovery.capacity_restart_count > kMaxCapacityRestartCount;
+}
+
 std::string describe_interruptions(uint32_t count, const std::string& last_cause) {
   return fmt::format("the run was interrupted {} times without saving a layer, and keeps trying; the last cause: {}",
                      count, last_cause);
@@ -254,7 +297,12 @@ void track_waiting_run(const ClusterState& state, const JobRecord& record, Activ
     // It waits for its turn or is paused, so that no retry is due.
     if (state.now > std::max(run.retry_at, run.waiting_since) + kRestartMarginSeconds) stall_reason.clear();
   } else if (has_copy_timed_out(state, run)) {
-    const auto cause = describe_copy_failure(state, record, *run.pending_checkpoint);
+    std::optional<std::string> cause = describe_copy_failure(state, record, *run.pending_checkpoint);
+    // The copy's own timeout starts again under each leader.
+    if (!cause && state.active_jobs.at(record.id).stall.inherited_seconds > 0) {
+      if (const WorkerState* target = find_silent_copy_target(state, record, *run.pending_checkpoint))
+        cause = fmt::format("{} has not started to copy it", target->get_name());
+    }
     stall_reason = cause ? fmt::format("saving the final operator needs a copy on another machine ({})", *cause) : "";
   }
 }

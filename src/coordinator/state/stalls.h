@@ -12,8 +12,13 @@ namespace paulimesh {
 
 // Call it in each update, after the run's progress is updated.
 void track_attempt_progress(const ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
+// Call it while a transfer of the job's file to a worker advances, so that the members that wait are not stalled.
+void record_job_file_progress(ClusterState& state, const std::string& job_id);
 // Returns why the attempt has to restart without one of its workers, which is then isolated.
 std::optional<std::string> find_disk_fault(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt);
+// Records a restart for lack of capacity. Returns whether it counts as an interruption, since too many have started
+// from `saved_step_index`.
+bool count_capacity_restart(RunRecovery& recovery, uint64_t saved_step_index);
 std::string describe_interruptions(uint32_t count, const std::string& last_cause);
 // Call it before the interrupted attempt is removed, and after `interruption_count` is raised.
 void track_interruption(ClusterState& state, ActiveRun& run, const ActiveAttempt& attempt, const std::string& reason);

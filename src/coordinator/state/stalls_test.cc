@@ -11,6 +11,7 @@
 #include "coordinator/state/job_lifecycle.h"
 #include "coordinator/state/job_status.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/simulated_cluster.h"
 
 namespace paulimesh {
 namespace {
@@ -445,6 +446,61 @@ TEST_F(StallTest, StatusBlamesADeadWorkerOnlyIfNoCopyIsUnderWay) {
   workers.at("w1").report.disk_error = "No space left on device";
   advance_time(1);
   EXPECT_THAT(get_status().message, HasSubstr("the disk of w1 fails: No space left on device, w2 is down"));
+}
+
+TEST_F(StallTest, MembersThatWaitForAnAdvancingJobFileAreNotStalled) {
+  apply_fault = [](const std::string&, const AttemptOrder&, double, AttemptReport& report) {
+    report.phase = AttemptPhase::kStarting;
+    report.obstacle = StallCause::kJobFile;
+  };
+  for (int second = 0; second < 2 * kReactionSeconds; ++second, advance_time(1)) {
+    record_job_file_progress(state, kJobId);
+    ASSERT_EQ(get_status().state, JobState::kRunning);
+  }
+  advance_time(kReactionSeconds);
+  EXPECT_THAT(get_status().message, HasSubstr("has not received the job file"));
+}
+
+TEST_F(StallTest, AMemberThatReceivesTheJobFileRestartsTheTimeoutOfTheOthers) {
+  apply_fault = [start_time = state.now, this](const std::string& name, const AttemptOrder&, double,
+                                               AttemptReport& report) {
+    report.phase = AttemptPhase::kStarting;
+    if (state.now < start_time + 10 + 15 * (name.back() - '0')) report.obstacle = StallCause::kJobFile;
+  };
+  for (int second = 0; second < 50; ++second, advance_time(1)) ASSERT_EQ(get_status().state, JobState::kRunning);
+}
+
+TEST_F(StallTest, EndlessRestartsForCapacityPauseTheJob) {
+  apply_fault = [&](const std::string&, const AttemptOrder&, double age_seconds, AttemptReport& report) {
+    // As if each attempt had lost workers before its failure, so that no refusal follows.
+    state.active_jobs.at(kJobId).runs.at(0).refusal.reset();
+    if (age_seconds < 2.5) return;
+    report.phase = AttemptPhase::kCapacityExceeded;
+    report.capacity_error.emplace().kind = CapacityKind::kIndexCeiling;
+    report.capacity_error->message = "the index ceiling is exceeded";
+  };
+  advance_time(20);
+  EXPECT_EQ(get_status().recovery_count, 0);
+  advance_time(60);
+  EXPECT_EQ(get_status().state, JobState::kPaused);
+  EXPECT_THAT(get_status().message, HasSubstr("the index ceiling is exceeded"));
+}
+
+TEST(CopyStallTest, FrequentLeaderChangesDoNotHideACopyThatNeverStarts) {
+  SimulatedCluster cluster(4, 1, 1'000'000'000);
+  SimulatedJob job;
+  job.settings.worker_count = 1;
+  job.settings.keep_operator = true;
+  const std::string job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_status(job_id).workers.empty(); }));
+  SimulatedWorker& holder = cluster.workers.at(cluster.get_status(job_id).workers.at(0));
+  holder.sends_files = false;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.state.attempts.empty(); }));
+  for (int term = 0; term < 3 && !cluster.run_until_state(job_id, JobState::kPaused, 8); ++term)
+    cluster.replace_leader();
+  EXPECT_THAT(cluster.get_status(job_id).message, HasSubstr("has not started to copy it"));
+  holder.sends_files = true;
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kSucceeded));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-# Bug 1153: open, slow
+# Bug 1153: fixed, slow
 """A split of the data ports that develops over 12 s isolates workers of its larger side in turn, and the job pauses.
 
 The data ports of n4 and n5 are cut from the other three, one direction of one link each second. Once the split is

@@ -2,7 +2,8 @@
 """A leader whose machine sends no packet above 1,400 bytes renews its lease, but commits nothing to etcd.
 
 A running job must save a later layer or be paused, as another coordinator reports it. With `--raft-leader` the machine
-also has etcd's Raft leader. `--control` drops no packet. Needs root.
+also has etcd's Raft leader. With `--jumbo-frames` the MTU is 9,000 bytes, and packets above 4,000 bytes are dropped.
+`--control` drops no packet. Needs root.
 """
 
 import json
@@ -14,8 +15,12 @@ from cluster_helpers import run_shell, start_namespace_cluster, wait_until
 
 REACTION_SECONDS = 30
 TIMEOUT_SECONDS = 60
+HAS_JUMBO_FRAMES = "--jumbo-frames" in sys.argv
+MAX_PACKET_BYTES = 4000 if HAS_JUMBO_FRAMES else 1400
 
 cluster = start_namespace_cluster(disk_mib=500)
+for name in cluster.names if HAS_JUMBO_FRAMES else ():
+    run_shell(f"set -e; ip link set v{name} mtu 9000; ip -n {name} link set eth0 mtu 9000")
 leader_name = wait_until(cluster.find_leader, TIMEOUT_SECONDS)
 follower_name = next(name for name in cluster.names if name != leader_name)
 raft_leader_name = leader_name if "--raft-leader" in sys.argv else follower_name
@@ -42,7 +47,7 @@ assert (cluster.find_leader(), cluster.find_etcd_leader()) == (leader_name, raft
 if not IS_CONTROL:
     run_shell(
         f"set -e; ip -n {leader_name} link set eth0 gso_max_segs 1;"
-        f"tc -n {leader_name} qdisc add dev eth0 root tbf rate 10gbit burst 1400 limit 10000000"
+        f"tc -n {leader_name} qdisc add dev eth0 root tbf rate 10gbit burst {MAX_PACKET_BYTES} limit 10000000"
     )
 time.sleep(REACTION_SECONDS)
 saved_layers = set()

@@ -1,4 +1,4 @@
-# Bug 1141: open, slow
+# Bug 1141: fixed, slow
 """The leader's machine loses its network for 3.5 s, and all runs on all other machines restart.
 
 The leader evicts every worker after 3 s of silence, within its lease of 4 s, and is still the leader when the network
