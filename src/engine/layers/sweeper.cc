@@ -242,6 +242,7 @@ std::vector<WideFixedPoint> Sweeper::sum_values() {
   const size_t state_count = evaluator_.get_state_count();
   matrix::PerThread<std::vector<WideFixedPoint>> thread_sums(context_.pool, state_count);
   std::vector<size_t> end_tasks;  // Of each list.
+  end_tasks.reserve(threads_.size());
   for (const ThreadState& list : threads_)
     end_tasks.push_back((end_tasks.empty() ? 0 : end_tasks.back()) + list.chunks.size());
   context_.pool.run_ranges(end_tasks.back(), 1, [&](size_t begin, size_t end, uint32_t thread_index) {
