@@ -41,19 +41,19 @@ uint64_t clamp_term_limit(double term_count, const Job& job, double thread_count
 
 }  // namespace
 
-uint64_t convert_time_limit(const Job& job, double thread_count, double memory_bytes, double worker_count) {
+uint64_t convert_time_limit(const Job& job, const CircuitProfile& circuit, double thread_count, double memory_bytes,
+                            double worker_count) {
   const AccuracyTarget& target = job.accuracy.value();
   // A half-step run has twice the layers. A gradient has a backward pass for each state, or with noise a forward pass
   // for each parameter.
   const double state_count = get_mean_state_count(job);
-  const double derivative_pass_count = std::ranges::any_of(job.circuit.layers, contains_noise)
-                                           ? static_cast<double>(job.parameter_names.size())
-                                           : state_count;
+  const double derivative_pass_count =
+      circuit.has_noise ? static_cast<double>(job.parameter_names.size()) : state_count;
   const double pass_count =
       static_cast<double>(count_points(job)) * (target.estimates_trotter_error ? 3 : 1) *
       (job.gradient ? 1 + derivative_pass_count : (1 + std::min(state_count, kMaxSeriesStateCount)) / 2);
   const double layer_count = static_cast<double>(job.circuit.repeat) *
-                             std::max(static_cast<double>(job.circuit.layers.size()), kMinRepetitionLayerCount);
+                             std::max(static_cast<double>(circuit.layer_count), kMinRepetitionLayerCount);
   // A run on several workers is about the root of their number times as fast as on one.
   const double spread_factor = std::sqrt(std::max(worker_count / static_cast<double>(count_runs(job)), 1.0));
   const double term_count =

@@ -39,15 +39,16 @@ ExpectedResources get_expected_resources(const ClusterState& state, const std::s
   return {std::max(fraction * total.thread_count, 1.0), fraction * total.memory_bytes, fraction * worker_count};
 }
 
-AccuracySettings apply_refinement(Job job, const RefinementRequest& request, const ExpectedResources& resources) {
+AccuracySettings apply_refinement(Job job, const CircuitProfile& circuit, const RefinementRequest& request,
+                                  const ExpectedResources& resources) {
   AccuracyTarget& target = job.accuracy.value();
   target.tolerance = request.tolerance.value_or(target.tolerance);
   if (request.max_term_count || request.max_seconds) set_term_limit(target, request.max_term_count.value_or(INT64_MAX));
   if (request.max_work) target.max_work = request.max_work;
   if (request.max_seconds) target.max_seconds = request.max_seconds;
   if (target.max_seconds)
-    set_term_limit(target,
-                   convert_time_limit(job, resources.thread_count, resources.memory_bytes, resources.worker_count));
+    set_term_limit(target, convert_time_limit(job, circuit, resources.thread_count, resources.memory_bytes,
+                                              resources.worker_count));
   AccuracySettings accuracy = summarize_accuracy(target);
   if (request.max_seconds) accuracy.requested_term_count = request.max_term_count;
   return accuracy;

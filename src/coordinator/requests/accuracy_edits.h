@@ -8,6 +8,7 @@
 
 #include "circuit/model/job.h"
 #include "coordinator/state/cluster_state.h"
+#include "forecast/circuit_profile.h"
 
 namespace paulimesh {
 
@@ -31,7 +32,8 @@ ExpectedResources get_expected_resources(const ClusterState& state, const std::s
                                          std::optional<uint32_t> max_worker_count);
 
 // Returns the target of `job`, which has `accuracy`, after `request`. A time limit of either becomes a term limit.
-AccuracySettings apply_refinement(Job job, const RefinementRequest& request, const ExpectedResources& resources);
+AccuracySettings apply_refinement(Job job, const CircuitProfile& circuit, const RefinementRequest& request,
+                                  const ExpectedResources& resources);
 // Returns whether `accuracy` is the outcome of `request`.
 bool is_refinement_applied(const AccuracySettings& accuracy, const RefinementRequest& request);
 // Throws InvalidInput unless `refined` asks for more than `base`, and in no field for less.

@@ -186,11 +186,11 @@ void restore_input(Leader& leader, const JobRecord& observed, std::string_view s
 }
 
 AccuracySettings resolve_accuracy(Leader& leader, const std::string& user, const Job& job,
-                                  const RefinementRequest& request) {
+                                  const CircuitProfile& circuit, const RefinementRequest& request) {
   ExpectedResources resources;
   if (request.max_seconds || job.accuracy.value().max_seconds)
     resources = get_expected_resources(*leader.get_shared_state().lock_as_leader(), user, job.resources.workers);
-  return apply_refinement(job, request, resources);
+  return apply_refinement(job, circuit, request, resources);
 }
 
 // Returns the record of the job that `submitted` repeats, if its input is lost.
@@ -233,7 +233,8 @@ JobStatus submit_job(Leader& leader, const Submission& submission) {
   std::string edited_text;
   std::string_view text = submission.text;
   if (parsed.settings.accuracy && parsed.settings.accuracy->max_seconds) {
-    const AccuracySettings accuracy = resolve_accuracy(leader, record.user, *parsed.description, {});
+    const AccuracySettings accuracy =
+        resolve_accuracy(leader, record.user, *parsed.description, profile_job_text(text), {});
     const MemoryGate::Ticket ticket = acquire_editing_ticket();
     text = edited_text = set_accuracy(text, accuracy);
     parsed = parse_job_text(text);
@@ -340,12 +341,14 @@ JobStatus refine_job(Leader& leader, const Principal& principal, const std::stri
     if (is_active(record.state)) throw_conflict(record, "only a job that has ended can be refined");
     check_blob_exists(*state, record.input);
   }
-  const ParsedJob parsed = [&] {
+  const auto [parsed, circuit] = [&] {
     const MemoryGate::Ticket ticket = acquire_editing_ticket();
-    return parse_job_text(read_job_text(leader.get_blob_streams(), record).text);
+    const JobText stored = read_job_text(leader.get_blob_streams(), record);
+    return std::pair(parse_job_text(stored.text),
+                     request.max_seconds ? profile_job_text(stored.text) : CircuitProfile());
   }();
   if (!parsed.settings.accuracy) throw_conflict(record, "only a job with \"accuracy\" can be refined");
-  const AccuracySettings refined = resolve_accuracy(leader, record.user, *parsed.description, request);
+  const AccuracySettings refined = resolve_accuracy(leader, record.user, *parsed.description, circuit, request);
   // A job that has never succeeded, as after a refusal, may also ask for less.
   if (record.state == JobState::kSucceeded) check_refinement(*parsed.settings.accuracy, refined);
   if (const JobRecord* success = find_previous_success(record); success != nullptr && success->settings.accuracy)

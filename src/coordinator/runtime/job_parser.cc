@@ -15,6 +15,11 @@ constexpr uint64_t kMaxJobBytes = uint64_t{2} << 30;
 constexpr uint64_t kParserBytesPerTextByte = 15;
 constexpr uint64_t kDescriptionCacheBytes = 256 << 20;
 
+MemoryGate& get_parsing_gate() {
+  static MemoryGate gate("parsing jobs", kConcurrentParsingBytes);
+  return gate;
+}
+
 ParsedJob summarize_job(Job job) {
   const size_t run_count = count_runs(job);
   const uint64_t pass_count = job.circuit.has_layers ? (job.gradient ? 2 : 1) : 0;
@@ -65,15 +70,23 @@ AccuracySettings summarize_accuracy(const AccuracyTarget& target) {
 uint64_t get_max_parsing_bytes(std::string_view text) { return kMaxJobBytes + kParserBytesPerTextByte * text.size(); }
 
 ParsedJob parse_job_text(std::string_view text, uint32_t arithmetic_version) {
-  static MemoryGate gate("parsing jobs", kConcurrentParsingBytes);
   const ParseOptions options{.arithmetic_version = arithmetic_version, .stores_qasm_gates = false};
   ParsedJob parsed;
   uint64_t description_bytes = 0;
-  gate.run_limited(
+  get_parsing_gate().run_limited(
       kUsualParsingBytes, get_max_parsing_bytes(text), [&] { parsed = summarize_job(parse_job(text, "job", options)); },
       description_bytes);
   parsed.cacheable_description = charge_cache(parsed.description, description_bytes);
   return parsed;
+}
+
+CircuitProfile profile_job_text(std::string_view text) {
+  CircuitProfile profile;
+  uint64_t retained_bytes = 0;
+  get_parsing_gate().run_limited(
+      kUsualParsingBytes, get_max_parsing_bytes(text), [&] { profile = profile_circuit(parse_job(text, "job")); },
+      retained_bytes);
+  return profile;
 }
 
 }  // namespace paulimesh

@@ -5,6 +5,7 @@
 
 #include "circuit/model/job.h"
 #include "coordinator/metadata/records.h"
+#include "forecast/circuit_profile.h"
 
 namespace paulimesh {
 
@@ -23,6 +24,9 @@ struct ParsedJob {
 
 // Concurrent calls together take bounded memory. Throws InvalidInput or RequestError.
 ParsedJob parse_job_text(std::string_view text, uint32_t arithmetic_version = kArithmeticVersion);
+
+// Parses the job with all its gates, under the same limits.
+CircuitProfile profile_job_text(std::string_view text);
 
 AccuracySettings summarize_accuracy(const AccuracyTarget& target);
 
