@@ -98,7 +98,7 @@ PAULIMESH_JSON_FIELDS(CheckpointSource, step_index, state_file, term_files, own_
 PAULIMESH_JSON_FIELDS(Member, worker, share, is_joining)
 PAULIMESH_JSON_FIELDS(AttemptPlan, attempt_id, epoch, job_id, job_revision, run_index, members, checkpoint, file_prefix,
                       stop_step_index, refusal, resize_count, packed_members, is_abbreviated, series_state,
-                      failure_interval_seconds)
+                      failure_interval_seconds, has_uniform_map)
 PAULIMESH_JSON_FIELDS(AttemptOrder, plan, directive, thread_count, memory_bytes, ignore_memory_estimate,
                       closed_step_index, is_short, saves_early, forecast)
 PAULIMESH_JSON_FIELDS(ForecastOrder, job_id, job_revision)
@@ -116,7 +116,7 @@ PAULIMESH_JSON_FIELDS(AttemptReport, attempt_id, epoch, phase, message, step_ind
                       straggler, saved_part, capacity_error, has_exclusive_worker, result, result_file, obstacle,
                       statistics, link_probe, lacks_disk_space, has_other_later_program, budget, completed_fraction)
 PAULIMESH_JSON_FIELDS(WorkerIdentity, worker, machine, disk_id, arithmetic_version, thread_count, memory_bytes,
-                      source_digest, machine_speed, failure_domain)
+                      source_digest, machine_speed, failure_domain, index_ceiling)
 PAULIMESH_JSON_FIELDS(CrashReport, cause, job_id_prefix, is_pilot)
 PAULIMESH_JSON_FIELDS(WorkerReport, attempts, pilots, memory_used_bytes, machine_available_bytes, disk_free_bytes,
                       disk_error, unreachable_peers, is_disk_hung, is_disk_failed, unverified_file_count,

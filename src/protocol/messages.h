@@ -80,6 +80,7 @@ struct AttemptPlan {
   uint32_t resize_count = 0;             // Of the attempt, up to this epoch.
   // For how long the run's last interrupted attempt had computed. It shortens the default save interval.
   std::optional<double> failure_interval_seconds{};
+  bool has_uniform_map = false;  // The members place all terms by a random hash, instead of planning a map.
   // Only in messages; see compact_plans.h.
   std::string packed_members;
   bool is_abbreviated = false;
@@ -252,8 +253,9 @@ struct WorkerIdentity {
   uint64_t memory_bytes = 0;  // Available to attempts.
   // Of the sources that define the messages between members. All members of an attempt have the same.
   std::string source_digest{};
-  double machine_speed = 1;      // Of one thread, measured at the start; see forecast/machine_speed.h.
-  std::string failure_domain{};  // Workers with equal values can fail together. Empty if it is unknown.
+  double machine_speed = 1;             // Of one thread, measured at the start; see forecast/machine_speed.h.
+  std::string failure_domain{};         // Workers with equal values can fail together. Empty if it is unknown.
+  uint64_t index_ceiling = UINT32_MAX;  // The most terms of one run that it can store.
 };
 
 // How the worker's previous process ended, if a job may have caused that.

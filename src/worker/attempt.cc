@@ -177,7 +177,8 @@ AttemptPhase Attempt::run_propagation() {
   EngineOptions options = make_engine_options(parsed->job);
   options.thread_count = std::max(order->thread_count, 1U);
   options.index_ceiling = context_.settings.index_ceiling;
-  options.use_random_hash = options.use_random_hash || context_.settings.use_random_hash;
+  options.use_random_hash = plan.has_uniform_map || context_.settings.use_random_hash;
+  if (plan.has_uniform_map) options.min_spread_term_count = 0;
   options.cancelled = &state_.get_cancellation_flag();
   options.table_cache = &context_.table_cache;
   Reservation table_reservation(budget);

@@ -17,6 +17,7 @@ struct MemberLoad {
   TransitSummary transit;
   uint64_t required_memory_bytes = 0;
   uint64_t available_memory_bytes = 0;
+  uint64_t index_ceiling = UINT32_MAX;
 };
 
 struct StepTiming {
@@ -24,9 +25,10 @@ struct StepTiming {
   double move_seconds = 0;  // What a move of terms is expected to take.
   uint64_t remaining_step_count = 0;
   std::optional<CycleTiming> cycle{};  // If set, the base shares follow the members' measured speeds.
+  double term_growth = 1;              // The expected factor of the next step.
 };
 
-// Moves load off members that are persistently slow or short of memory, and back when they recover.
+// Moves load off members that are persistently slow or short of memory or indices, and back when they recover.
 class ShareBalancer {
  public:
   // `base_shares` are the leader's, all positive.
@@ -58,7 +60,9 @@ class ShareBalancer {
   void clear_window();
   bool update_speeds(const StepTiming& timing);
   bool update_base_shares(const std::vector<MemberLoad>& loads, const StepTiming& timing);
-  [[nodiscard]] std::vector<double> compute_shares(const std::vector<MemberLoad>& loads) const;
+  [[nodiscard]] std::vector<double> compute_speed_shares() const;
+  // Caps those by each member's memory and index ceiling.
+  [[nodiscard]] std::vector<double> compute_shares(const std::vector<MemberLoad>& loads, double term_growth) const;
 
   SpeedMeter speed_meter_;
   std::optional<uint64_t> cycle_term_count_;  // At the start of the present cycle.

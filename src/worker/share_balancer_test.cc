@@ -156,5 +156,23 @@ TEST(ShareBalancerTest, SharesRespectMemory) {
   EXPECT_LT(simulation.shares[3], simulation.shares[0]);
 }
 
+// Bug 1140.
+TEST(ShareBalancerTest, ASlowMemberKeepsTheTermsThatOthersCannotIndexAndIsNamed) {
+  ShareBalancer balancer({1, 1, 1, 1});
+  std::vector<MemberLoad> loads(4, {100'000, 1, {}, 0, UINT32_MAX, 120'000});
+  loads[1].busy_seconds = 10;
+  for (int step = 0; step < 6; ++step) EXPECT_EQ(balancer.record_step(loads, {10, 0.1, 10'000}), std::nullopt);
+  EXPECT_EQ(balancer.find_straggler(), 1);
+}
+
+TEST(ShareBalancerTest, TermsLeaveAMemberBeforeItReachesTheIndexCeiling) {
+  ShareBalancer balancer({6, 1, 1});
+  std::vector<MemberLoad> loads(3, {10'000, 1, {}, 0, UINT32_MAX, 100'000});
+  loads[0].term_count = 60'000;
+  EXPECT_EQ(balancer.record_step(loads, {.step_seconds = 1}), std::nullopt);
+  const auto shares = balancer.record_step(loads, {.step_seconds = 1, .term_growth = 2});
+  EXPECT_LT(shares.value()[0] * 2 * 80'000, 80'000);
+}
+
 }  // namespace
 }  // namespace paulimesh

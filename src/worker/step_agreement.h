@@ -15,8 +15,9 @@ struct MemberStatus {
   uint64_t ordered_epoch = 0;
   uint64_t required_memory_bytes = 0;   // For the next step.
   uint64_t available_memory_bytes = 0;  // What the attempt could hold at most on this worker.
-  TransitSummary transit;               // Of the last step.
-  double paused_fraction = 0;           // See PauseMeter.
+  uint64_t index_ceiling = UINT32_MAX;
+  TransitSummary transit;      // Of the last step.
+  double paused_fraction = 0;  // See PauseMeter.
   uint8_t is_suspend_ordered = 0;
   uint8_t is_save_due = 0;
   uint8_t can_save = 0;

@@ -103,6 +103,7 @@ MemberStatus StepLoop::make_status(const AttemptOrder& order) {
   status.ordered_epoch = order.plan.epoch;
   status.required_memory_bytes = reporter_.estimate_memory(order).next_step_bytes;
   status.available_memory_bytes = memory_.get_available_bytes();
+  status.index_ceiling = context_.settings.index_ceiling;
   status.lacks_memory = !memory_.extend_reservation(status.required_memory_bytes) && !order.ignore_memory_estimate;
   status.transit = transit_;
   if (pause_meter_) status.paused_fraction = pause_meter_->get_paused_fraction();
@@ -136,7 +137,7 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
     paused_fractions[rank] = status.paused_fraction;
     loads.push_back({get_element_or_zero(progress.worker_term_counts, rank),
                      get_element_or_zero(progress.worker_busy_seconds, rank), status.transit,
-                     status.required_memory_bytes, status.available_memory_bytes});
+                     status.required_memory_bytes, status.available_memory_bytes, status.index_ceiling});
   }
   const double growth = std::min(static_cast<double>(progress.term_count) / last_move_.term_count, kMaxMoveCostGrowth);
   std::optional<std::vector<double>> shares;
@@ -147,7 +148,8 @@ StepDecision StepLoop::make_decision(const std::vector<MemberStatus>& statuses) 
     shares = balancer_->record_step(loads, {.step_seconds = step_seconds,
                                             .move_seconds = last_move_.seconds * growth + rebuild_seconds,
                                             .remaining_step_count = progress.step_count - progress.step_index,
-                                            .cycle = reporter_.get_cycle_timing()});
+                                            .cycle = reporter_.get_cycle_timing(),
+                                            .term_growth = reporter_.predict_remaining_cost().next_growth});
   }
   // Any move ends a subgroup.
   if (!shares && action == StepAction::kWait && progress.next_subgroup_size > 0) shares = balancer_->get_shares();

@@ -136,7 +136,8 @@ void run_worker_daemon(const WorkerOptions& options) {
                                 .memory_bytes = settings.memory_bytes,
                                 .source_digest = PAULIMESH_SOURCE_DIGEST,
                                 .machine_speed = settings.machine_speed,
-                                .failure_domain = options.failure_domain};
+                                .failure_domain = options.failure_domain,
+                                .index_ceiling = options.index_ceiling};
   CatalogWitness witness(watched_file_system);
   DelegateProxy delegate(watchdog, crash_recorder, options.thread_count, witness);
   WorkerSession session(config, identity, store.list_file_names(), delegate);

@@ -66,6 +66,18 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
   expect_identical_results(ThreadCluster(program_, make_cluster_options(5), &saved).finish_run(), expected_);
 }
 
+// Bug 1139.
+TEST_F(BalanceTest, TheRandomHashReplacesThePlannedMapOfACheckpoint) {
+  ThreadCluster cluster(program_, make_cluster_options(2));
+  cluster.advance_steps(kPlannedStepCount);
+  const SavedOperator saved = cluster.save_operator();
+  ThreadClusterOptions options = make_cluster_options(5);
+  options.engine.use_random_hash = true;
+  ThreadCluster restored(program_, options, &saved);
+  expect_identical_results(restored.finish_run(), expected_);
+  for (uint32_t rank = 0; rank < 5; ++rank) EXPECT_NEAR(compute_load(restored, rank), 0.2, 0.03);
+}
+
 TEST_F(BalanceTest, ALargeOperatorMovesLittleMoreThanTheTermsOfALeavingWorker) {
   ThreadClusterOptions options = make_cluster_options(48);
   options.engine.large_worker_term_count = 1;

@@ -95,7 +95,7 @@ struct BudgetPropagation::Engine {
       : budget(UINT64_MAX, &parent_budget),
         orbits(program.symmetry, program.initial_basis->algebra, program.initial_basis->modes.size()),
         hasher(orbits),
-        context{hasher, pool, budget, workers, options.instruction_set},
+        context{hasher, pool, budget, workers, options.instruction_set, options.use_random_hash},
         stepper(program, context, matrix::make_selection_rule(program)),
         terms(stepper.get_operator()) {
     pool.set_cancellation_flag(options.cancelled);

@@ -222,6 +222,17 @@ void apply_budget_progress(const AttemptReport& progress, const BudgetProgress& 
   cost.stored_term_count = kBudgetTermWeight * budget.peak_term_count;
 }
 
+void set_index_usage(const RunForecast* forecast, const AttemptReport& progress, RunCost& cost) {
+  // A smaller operator's memory is mostly buffers.
+  constexpr double kMinMeasuredTermCount = 1e6;
+  cost.indexed_term_count =
+      static_cast<double>(std::max(progress.stored_term_count, progress.statistics.peak_stored_term_count));
+  if (forecast == nullptr) return;
+  cost.indexed_term_count = std::max(cost.indexed_term_count, forecast->peak_stored_term_count);
+  if (forecast->peak_stored_term_count >= kMinMeasuredTermCount && forecast->operator_bytes > 0)
+    cost.bytes_per_term = forecast->operator_bytes / forecast->peak_stored_term_count;
+}
+
 void subtract_step_progress(const ClusterState& state, const RunHistory& history, RunSize size, RunCost& cost) {
   const double seconds = state.now - history.step_started_at;
   if (history.step_thread_seconds <= 0 || cost.thread_seconds <= 0) return;
@@ -315,6 +326,7 @@ RunCost estimate_run_cost(const ClusterState& state, const ActiveJob& job, const
                                  progress.budget->peak_term_count <= forecast->peak_stored_term_count)) {
     apply_budget_progress(progress, *progress.budget, cost);
   }
+  set_index_usage(forecast, progress, cost);
   cost.operator_bytes =
       std::max(run_history.operator_bytes.value_or(cost.operator_bytes), static_cast<double>(run.min_memory_bytes));
   const RunSize size = run.attempt_id != 0 ? get_attempt_size(state.attempts.at(run.attempt_id)) : RunSize();
@@ -341,7 +353,8 @@ double estimate_mean_thread_seconds(const JobHistory& history) {
 }
 
 void record_forecast(ClusterState& state, const JobForecast& forecast) {
-  for (const auto& [run, mean_seconds] : forecast.truncations) {
+  for (const TruncationForecast& truncation : forecast.truncations) {
+    const RunForecast& run = truncation.largest_run;
     if (run.thread_seconds < kMinPooledThreadSeconds) continue;
     state.scheduler.kind_forecast_sums[get_kind_index(&run)].add_sample(run.seconds_per_work, 1);
   }

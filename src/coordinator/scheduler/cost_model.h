@@ -19,6 +19,9 @@ struct RunCost {
   double stored_term_count = 0;  // At the peak, like the next two.
   double operator_bytes = 0;
   double table_bytes = 0;
+  // What counts against the index ceilings at the peak. Unlike `stored_term_count`, it has no weight for term budgets.
+  double indexed_term_count = 0;
+  double bytes_per_term = 64;  // Of the operator. The default is typical.
   // The model's coefficients: seconds for each unit of `thread_seconds`; and for each doubling of the workers, the
   // added fraction of the computation and the added seconds of a layer.
   std::array<double, 3> coefficients{};

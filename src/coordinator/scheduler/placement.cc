@@ -9,6 +9,7 @@
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/worker_eligibility.h"
+#include "partition/shares.h"
 
 namespace paulimesh {
 namespace {
@@ -256,7 +257,13 @@ std::string_view get_host(const Candidate& candidate) {
   return address.substr(0, address.rfind(':'));
 }
 
-// Shares follow the workers' capacities if memory allows, and else their memory.
+// Returns the part of the available memory that the operator can fill before it reaches the index ceiling.
+double get_usable_bytes(const Candidate& candidate, const RunCost& cost) {
+  return std::min(candidate.available_bytes - cost.table_bytes,
+                  cost.bytes_per_term * static_cast<double>(candidate.worker->worker->get_identity().index_ceiling));
+}
+
+// Shares follow the workers' capacities if memory and index ceilings allow, and else what the workers can hold.
 Placement assign_shares(std::span<const Candidate> candidates, const RunPlan& run) {
   const RunCost& cost = run.cost;
   // The measured speeds of one host's workers differ only by noise.
@@ -269,16 +276,18 @@ Placement assign_shares(std::span<const Candidate> candidates, const RunPlan& ru
   double operator_bytes = 0;
   for (const Candidate& candidate : candidates) {
     capacity += get_capacity(candidate.worker);
-    operator_bytes += candidate.available_bytes - cost.table_bytes;
+    operator_bytes += get_usable_bytes(candidate, cost);
   }
   const bool follows_capacity = std::ranges::all_of(candidates, [&](const Candidate& candidate) {
-    return kReservationFactor * cost.operator_bytes * get_capacity(candidate.worker) / capacity <=
-           candidate.available_bytes - cost.table_bytes;
+    const double share = get_capacity(candidate.worker) / capacity;
+    return kReservationFactor * cost.operator_bytes * share <= candidate.available_bytes - cost.table_bytes &&
+           fits_index_ceiling(*candidate.worker->worker, share, cost);
   });
   Placement placement;
-  for (const auto& [worker, available_bytes, rank] : candidates) {
+  for (const Candidate& candidate : candidates) {
+    const auto& [worker, available_bytes, rank] = candidate;
     const double share =
-        follows_capacity ? get_capacity(worker) / capacity : (available_bytes - cost.table_bytes) / operator_bytes;
+        follows_capacity ? get_capacity(worker) / capacity : get_usable_bytes(candidate, cost) / operator_bytes;
     const double bytes = compute_reservation(*worker, run, cost.table_bytes + share * cost.operator_bytes);
     placement.push_back({worker->worker, share, static_cast<uint64_t>(std::min(bytes, available_bytes))});
   }
@@ -451,6 +460,11 @@ bool is_paused_at_final_write(const RunPlan& run) {
 double compute_reservation(const WorkerPlan& worker, const RunPlan& run, double peak_bytes) {
   const double bytes = peak_bytes + (kReservationFactor - 1) * std::max(peak_bytes - run.cost.table_bytes, 0.0);
   return std::floor(std::clamp(bytes, get_min_reservation(worker), worker.plannable_bytes));
+}
+
+bool fits_index_ceiling(const WorkerState& worker, double share, const RunCost& cost) {
+  return share * cost.indexed_term_count <=
+         kIndexFillFraction * static_cast<double>(worker.get_identity().index_ceiling);
 }
 
 Placement find_placement(Plan& plan, const PlacementRequest& request) {

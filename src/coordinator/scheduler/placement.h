@@ -27,6 +27,9 @@ bool has_free_thread(const WorkerPlan& worker, double min_free_thread_count);
 // discarding it releases its memory.
 bool is_paused_at_final_write(const RunPlan& run);
 
+// Whether `worker` can index `share` of the run's terms at their peak, with a margin for an uneven map.
+bool fits_index_ceiling(const WorkerState& worker, double share, const RunCost& cost);
+
 // Returns the placement that disturbs other runs least; empty if runs with precedence hold or claim the resources.
 Placement find_placement(Plan& plan, const PlacementRequest& request);
 // Evicts runs from `placement` as far as necessary. Returns false, after claiming it, if they have yet to leave.

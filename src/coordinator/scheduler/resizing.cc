@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/placement.h"
+#include "coordinator/scheduler/time_slices.h"
 #include "coordinator/state/capacity.h"
 
 namespace paulimesh {
@@ -152,6 +153,28 @@ bool can_resize(const RunPlan& run) {
          run.attempt->resized_step_index != progress.step_index;
 }
 
+// Whether a resize that the run does not need may move it to `placement`, which has the memory for the forecast.
+bool can_hold_run(const RunPlan& run, const Placement& placement) {
+  uint64_t plannable_bytes = 0;
+  for (const Assignment& assignment : placement) {
+    if (!fits_index_ceiling(*assignment.worker, assignment.share, run.cost)) return false;
+    plannable_bytes += get_plannable_bytes(*assignment.worker);
+  }
+  return plannable_bytes > run.run->outgrown_bytes;
+}
+
+// Returns a placement with as many members as the attempt, and another worker in place of the unusable `straggler`.
+Placement find_replacement(Plan& plan, RunPlan& run, const WorkerState& straggler) {
+  const auto count = static_cast<uint32_t>(run.attempt->members.size());
+  const Placement placement = find_placement(plan, {&run, count, count, Eviction::kNone, true});
+  const auto is_suitable = [&](const Assignment& assignment) {
+    return find_member(*run.attempt, *assignment.worker) != nullptr ||
+           (!plan.get_worker(assignment.worker).is_slow &&
+            assignment.worker->get_identity().index_ceiling >= straggler.get_identity().index_ceiling);
+  };
+  return placement.size() >= count && std::ranges::all_of(placement, is_suitable) ? placement : Placement();
+}
+
 // The members shift terms off a slow one by themselves, and name it if it still delays every exchange.
 void evict_straggler(Plan& plan, RunPlan& run) {
   const std::string name = run.attempt->members.front().report->straggler;
@@ -161,10 +184,13 @@ void evict_straggler(Plan& plan, RunPlan& run) {
   WorkerPlan& worker = plan.get_worker(&straggler->second);
   worker.is_slow = true;
   const auto count = static_cast<uint32_t>(run.attempt->members.size() - 1);
-  // An owner's worker count is cut by at most a quarter.
-  if (count == 0 || (run.get_fixed_count() && count < 3)) return;
+  if (count == 0) return;
   const bool was_usable = std::exchange(worker.is_usable, false);
-  const Placement placement = find_placement(plan, {&run, count, count, Eviction::kNone, true});
+  Placement placement;
+  // An owner's worker count is cut by at most a quarter.
+  if (!run.get_fixed_count() || count >= 3)
+    placement = find_placement(plan, {&run, count, count, Eviction::kNone, true});
+  if (!can_hold_run(run, placement)) placement = find_replacement(plan, run, straggler->second);
   worker.is_usable = was_usable;
   if (acquire_placement(plan, run, placement)) plan.resize_run(run, placement, "straggler " + name);
 }
@@ -187,6 +213,8 @@ void maintain_attempt(Plan& plan, RunPlan& run) {
     run.cost.operator_bytes = std::max(run.cost.operator_bytes, bytes / member.share);
   }
   const MemoryStatus status = get_memory_status(plan, run);
+  if (status.exceeds_worker)
+    run.run->outgrown_bytes = std::max(run.run->outgrown_bytes, static_cast<uint64_t>(status.plannable_bytes));
   const bool has_all_memory =
       status.exceeds_worker && status.plannable_bytes >= run.get_capacity(plan.state).memory_bytes;
   // The other runs on its workers are in the reserve.
@@ -213,7 +241,8 @@ void accelerate_run(Plan& plan, RunPlan& run, double max_seconds) {
   const Eviction eviction = is_cheap_to_restart(plan, run) ? Eviction::kPermitted : Eviction::kNone;
   const Placement placement = find_placement(plan, {&run, run.min_worker_count, run.size.worker_count, eviction, true});
   const auto is_slow = [&](const Assignment& assignment) { return plan.get_worker(assignment.worker).is_slow; };
-  if (placement.empty() || is_same_placement(*run.attempt, placement, true) || std::ranges::any_of(placement, is_slow))
+  if (placement.empty() || (placement.size() <= run.attempt->members.size() && !can_hold_run(run, placement)) ||
+      is_same_placement(*run.attempt, placement, true) || std::ranges::any_of(placement, is_slow))
     return;
   const WorkerPlan& worker = plan.get_worker(placement.front().worker);
   const bool has_whole_workers = placement.size() > 1 || worker.owner == &run;
@@ -229,13 +258,15 @@ void accelerate_run(Plan& plan, RunPlan& run, double max_seconds) {
 void shrink_run(Plan& plan, RunPlan& run) {
   const size_t member_count = run.attempt->members.size();
   const uint32_t count = run.size.worker_count;
+  // A run that then outgrew its workers would lose the rest of its slice.
+  if (has_time_slice_left(plan, run)) return;
   // It has to free a third of its workers and a tenth of the cluster, for ten times as long as the move takes.
   if (size_t{3} * count > 2 * member_count || member_count < count + plan.cluster_size.worker_count / 10 ||
       run.predict_remaining_seconds() < 10 * predict_move_seconds(run.cost, *run.attempt)) {
     return;
   }
   const Placement placement = find_placement(plan, {&run, run.min_worker_count, count, Eviction::kNone, true});
-  if (placement.size() < member_count && acquire_placement(plan, run, placement))
+  if (placement.size() < member_count && can_hold_run(run, placement) && acquire_placement(plan, run, placement))
     plan.resize_run(run, placement, "other jobs");
 }
 

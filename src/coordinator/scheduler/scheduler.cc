@@ -64,17 +64,21 @@
 // - It waits for memory: It moves, evicts runs of later or lower-priority jobs, or is suspended. The first job can
 //   always take the whole cluster, so there is no deadlock.
 // - It ends last, and idle workers would end it 20% sooner: It is resized, at most three times.
-// - No worker is idle, there are other runs, and it has far more than it needs: It gives up the rest.
-// - Its members name a straggler: That worker leaves, and is avoided for 3 minutes.
+// - No worker is idle, there are other runs, and it has far more than it needs: It gives up the rest, except in a
+//   time slice. It never returns to workers as small as those that it has outgrown.
+// - Its members name a straggler: That worker leaves, or is replaced if the others cannot hold the run. It is avoided
+//   for 3 minutes.
 // - A worker drains: Runs leave it at their next step, and its files are copied.
 // - A worker restarts, or is silent for `--worker-timeout` (3 s), or for half of that with a closed data port: Its runs
 //   restart from their checkpoints, and its files are copied again.
 // - All workers have restarted: A run with a large checkpoint waits up to 10 s for a member for each term file.
 //
-// Before a refusal for memory, the step is tried in these ways, since each can need less memory:
+// Before a refusal for memory, the step is tried in these ways, since each can need less memory. The first two
+// also precede a refusal for the index ceiling.
 // 1. From a checkpoint of its own layer.
-// 2. On the workers that are larger than the one that failed, and on the largest alone, if they may hold the terms.
-// 3. From layer 0, once, if the restore fails or an earlier attempt had passed the step.
+// 2. Under the uniform map, on all workers. The run keeps that map.
+// 3. On the workers that are larger than the one that failed, and on the largest alone, if they may hold the terms.
+// 4. From layer 0, once, if the restore fails or an earlier attempt had passed the step.
 //
 // Identical runs of one user's active jobs are computed once. That excludes jobs with `resources`, `checkpoint`, over
 // 10,000 runs or over 1 MiB, results above 32 KiB, runs beyond 200,000, and those from before a change of leader.

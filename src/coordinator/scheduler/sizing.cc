@@ -44,8 +44,10 @@ uint32_t count_required_workers(const Plan& plan, const std::vector<double>& wor
   if (const auto count = run.get_fixed_count()) return *count;
   if (!plan.is_fair) return UINT32_MAX;
   uint32_t count = 0;
-  for (double bytes = 0; count < worker_bytes.size() && bytes < kMemoryMargin * run.cost.operator_bytes; ++count) {
-    bytes += worker_bytes[count] - run.cost.table_bytes;
+  const auto outgrown_bytes = static_cast<double>(run.run != nullptr ? run.run->outgrown_bytes : 0);
+  for (double bytes = 0; count < worker_bytes.size(); bytes += worker_bytes[count++]) {
+    if (bytes > outgrown_bytes && bytes - count * run.cost.table_bytes >= kMemoryMargin * run.cost.operator_bytes)
+      break;
   }
   return std::max(count, run.run != nullptr ? run.run->min_worker_count : 1);
 }

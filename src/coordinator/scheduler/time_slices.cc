@@ -34,6 +34,10 @@ bool is_in_time_slice(const Plan& plan, const RunPlan& run, const RunPlan& succe
          !is_waiting_for_memory(*run.attempt) && !has_slice_ended(plan, run, successor);
 }
 
+bool has_time_slice_left(const Plan& plan, const RunPlan& run) {
+  return run.job->history->runs.at(run.index).has_time_slice && !has_slice_ended(plan, run, run);
+}
+
 bool has_used_time_slice(const Plan& plan, const RunPlan& run, const RunPlan& successor) {
   return is_overdue(plan, successor) &&
          successor.job->user->get_usage() + kUsageResolution < run.job->user->get_usage() &&

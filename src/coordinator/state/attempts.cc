@@ -102,6 +102,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
   plan.run_index = run_index;
   plan.file_prefix = make_file_name(state, record.id, fmt::format("{:x}-", plan.attempt_id));
   plan.refusal = run.refusal;
+  plan.has_uniform_map = run.fallbacks.has_uniform_map;
   plan.failure_interval_seconds = run.recovery.failure_interval_seconds;
   const CheckpointRecord* checkpoint =
       run.fallbacks.ignores_checkpoint ? nullptr : find_latest_checkpoint(state, job, run_index);
@@ -130,6 +131,7 @@ ActiveAttempt& start_attempt(ClusterState& state, ActiveJob& job, uint32_t run_i
     record.started_at = record.started_at.value_or(state.now);
     store_job(state, record);
   }
+  if (attempt.plan->has_uniform_map) fields["has_uniform_map"] = true;
   fields["layer"] = checkpoint != nullptr ? checkpoint->layer : 0;
   add_attempt_event(state, "attempt_started", attempt, std::move(fields));
   return attempt;
@@ -203,6 +205,7 @@ void adopt_attempt(ClusterState& state, WorkerState& worker, const AttemptOrder&
   if (run.attempt_id < plan.attempt_id) remove_attempt(state, run.attempt_id);
   run.attempt_id = plan.attempt_id;
   run.refusal = plan.refusal;
+  run.fallbacks.has_uniform_map = plan.has_uniform_map;
   run.is_requeued = false;
   ActiveAttempt& attempt = state.attempts[plan.attempt_id];
   if (!attempt.plan || attempt.plan->epoch < plan.epoch) {

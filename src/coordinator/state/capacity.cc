@@ -101,9 +101,22 @@ std::vector<uint32_t> list_smaller_worker_counts(const ClusterState& state, cons
   return counts;
 }
 
+// The workers that one map has outgrown may suffice for the other.
+void set_uniform_map(ActiveRun& run, bool has_uniform_map) {
+  if (std::exchange(run.fallbacks.has_uniform_map, has_uniform_map) != has_uniform_map) run.outgrown_bytes = 0;
+}
+
+// Whether the failure of `member` may be due to an uneven map, on all workers that the job may use.
+bool may_need_uniform_map(const ClusterState& state, const JobRecord& record, const ActiveRun& run,
+                          const MemberState& member) {
+  return member.report->obstacle != StallCause::kJobExceedsWorker &&
+         sum_capacity(state, record, run.table_bytes, record.settings.worker_count).worker_count > 1;
+}
+
 // Makes the next attempts reserve all memory of `worker_count` workers, or of all that the job may use.
 void set_fallback_workers(const ClusterState& state, const JobRecord& record, ActiveRun& run,
-                          std::optional<uint32_t> worker_count) {
+                          std::optional<uint32_t> worker_count, bool has_uniform_map = false) {
+  set_uniform_map(run, has_uniform_map);
   run.fallbacks.worker_count = worker_count;
   run.fallbacks.deferred.reset();
   run.min_memory_bytes = get_fallback_bytes(state, record, run, worker_count);
@@ -120,15 +133,16 @@ std::optional<std::string> start_fallback(const ClusterState& state, const JobRe
   const CheckpointRecord* checkpoint =
       find_latest_checkpoint(state, state.active_jobs.at(record.id), attempt.plan->run_index);
   const std::optional<CheckpointSource>& source = attempt.plan->checkpoint;
-  const auto get_history = [&](std::optional<uint32_t> worker_count) -> FallbackHistory& {
-    return fallbacks.histories[get_fallback_bytes(state, record, run, worker_count)];
+  const auto get_history = [&](std::optional<uint32_t> worker_count, bool has_uniform_map) -> FallbackHistory& {
+    return fallbacks.histories[{get_fallback_bytes(state, record, run, worker_count), has_uniform_map}];
   };
-  set_fallback_workers(state, record, run, fallbacks.worker_count);
+  set_fallback_workers(state, record, run, fallbacks.worker_count, fallbacks.has_uniform_map);
   fallbacks.stop_step_index.reset();
   fallbacks.ignores_checkpoint = false;
 
-  FallbackHistory& history = get_history(fallbacks.worker_count);
-  if (error.kind == CapacityKind::kMemory && error.step_index > history.restored_step_index) {
+  FallbackHistory& history = get_history(fallbacks.worker_count, fallbacks.has_uniform_map);
+  if ((error.kind == CapacityKind::kMemory || !fallbacks.worker_count) &&
+      error.step_index > history.restored_step_index) {
     history.restored_step_index = error.step_index;
     if ((!source || source->step_index < error.step_index) &&
         (checkpoint == nullptr || checkpoint->step_index <= error.step_index)) {
@@ -138,20 +152,27 @@ std::optional<std::string> start_fallback(const ClusterState& state, const JobRe
   }
   history.failed_step_index = std::max(history.failed_step_index.value_or(0), step_index);
 
-  const std::vector<uint32_t> smaller_counts = list_smaller_worker_counts(state, record, run, *member.worker);
+  if (may_need_uniform_map(state, record, run, member) && get_history({}, true).failed_step_index < step_index) {
+    set_fallback_workers(state, record, run, std::nullopt, true);
+    return "with a uniform map";
+  }
+  // Neither fewer workers nor a recomputation needs fewer indices.
+  const bool lacks_memory = fallbacks.error->kind == CapacityKind::kMemory;
+  const std::vector<uint32_t> smaller_counts =
+      lacks_memory ? list_smaller_worker_counts(state, record, run, *member.worker) : std::vector<uint32_t>();
   std::vector<std::optional<uint32_t>> counts(smaller_counts.begin(), smaller_counts.end());
   counts.emplace_back();
   for (const std::optional<uint32_t> count : counts) {
-    if (get_history(count).failed_step_index >= step_index) continue;
+    if (get_history(count, false).failed_step_index >= step_index) continue;
     set_fallback_workers(state, record, run, count);
     if (!count) return "on all workers";
     return count == 1U ? "on one worker" : fmt::format("on the {} largest workers", *count);
   }
 
-  set_fallback_workers(state, record, run, fallbacks.error_worker_count);
+  set_fallback_workers(state, record, run, fallbacks.error_worker_count, fallbacks.error_has_uniform_map);
   // Either an earlier attempt has passed the step, or not even the saved operator could be restored.
-  const bool may_fit_without_restore =
-      checkpoint != nullptr && source && (run.max_step_index > step_index || fallbacks.is_restore_error);
+  const bool may_fit_without_restore = lacks_memory && checkpoint != nullptr && source &&
+                                       (run.max_step_index > step_index || fallbacks.is_restore_error);
   fallbacks.ignores_checkpoint = may_fit_without_restore && !std::exchange(fallbacks.has_tried_recomputation, true);
   return fallbacks.ignores_checkpoint ? std::optional("from layer 0") : std::nullopt;
 }
@@ -165,6 +186,7 @@ void keep_furthest_error(MemoryFallbacks& fallbacks, const ActiveAttempt& attemp
   }
   fallbacks.error = error;
   fallbacks.error_worker_count = fallbacks.worker_count;
+  fallbacks.error_has_uniform_map = fallbacks.has_uniform_map;
   fallbacks.is_restore_error = is_restore_error;
 }
 
@@ -228,7 +250,8 @@ bool prepare_next_replay(const ClusterState& state, const JobRecord& record, Act
   if (run.fallbacks.ignores_checkpoint) return false;
   const std::vector<uint32_t> counts = list_smaller_worker_counts(state, record, run, *member.worker);
   run.fallbacks.ignores_checkpoint = counts.empty();
-  set_fallback_workers(state, record, run, counts.empty() ? run.fallbacks.error_worker_count : counts.front());
+  set_fallback_workers(state, record, run, counts.empty() ? run.fallbacks.error_worker_count : counts.front(),
+                       counts.empty() && run.fallbacks.error_has_uniform_map);
   return true;
 }
 
@@ -254,6 +277,8 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
                                      ? resources.worker_count >= capacity.worker_count
                                      : had_best_placement && resources.worker_bytes >= capacity.memory_bytes;
   if (error.kind == CapacityKind::kIndexCeiling) run.min_worker_count = 2 * resources.worker_count;
+  if (error.kind == CapacityKind::kIndexCeiling || (error.kind == CapacityKind::kMemory && had_best_placement))
+    run.outgrown_bytes = std::max(run.outgrown_bytes, resources.worker_bytes);
   if (error.kind == CapacityKind::kMemory) {
     const uint64_t failed_bytes =
         std::max(run.min_memory_bytes, had_best_placement ? resources.worker_bytes : resources.granted_bytes);
@@ -266,17 +291,27 @@ void handle_capacity_error(ClusterState& state, const JobRecord& record, ActiveR
       error.kind == CapacityKind::kMemory && !fallbacks.error && precedes_checkpoint(state, attempt, member);
   const bool is_at_limit = had_all_resources && capacity.memory_bytes >= capacity.full_memory_bytes &&
                            !has_untried_checkpoint && !find_resumable_worker_count(state, record, run);
-  if (is_at_limit && error.kind == CapacityKind::kMemory) keep_furthest_error(fallbacks, attempt, error);
+  const bool may_be_uneven = error.kind != CapacityKind::kPartitionCapacity && !fallbacks.worker_count &&
+                             may_need_uniform_map(state, record, run, member);
+  if (is_at_limit && (error.kind == CapacityKind::kMemory || may_be_uneven))
+    keep_furthest_error(fallbacks, attempt, error);
   const std::optional<std::string> fallback =
       is_at_limit && fallbacks.error ? start_fallback(state, record, run, attempt, member, error) : std::nullopt;
   if (fallback) {
     run.message = fmt::format("restarting {}: {}", *fallback, fallbacks.error->message);
   } else if (is_at_limit || error.kind == CapacityKind::kPartitionCapacity) {
     fallbacks.error_worker_count = fallbacks.worker_count;
+    fallbacks.error_has_uniform_map = fallbacks.has_uniform_map;
     run.refusal = std::exchange(fallbacks.error, std::nullopt).value_or(error);
     run.message = fmt::format("restoring the operator at layer {}, after which a step was refused", run.refusal->layer);
+  } else if (had_all_resources && capacity.memory_bytes < capacity.full_memory_bytes && may_be_uneven &&
+             !fallbacks.has_uniform_map) {
+    // The run would otherwise wait for the missing workers.
+    set_uniform_map(run, true);
+    run.message = "restarting with a uniform map: " + error.message;
   } else {
     if (had_all_resources) {
+      set_uniform_map(run, false);
       run.insufficient_memory_bytes = capacity.memory_bytes;
       defer_fallback(state, record, fallbacks, capacity.memory_bytes, *member.worker);
     }

@@ -1,4 +1,4 @@
-// The fallbacks that precede a refusal for memory.
+// The fallbacks that precede a refusal for memory or the index ceiling.
 #include <algorithm>
 #include <functional>
 #include <set>
@@ -44,6 +44,8 @@ class MemoryFallbackTest : public ::testing::Test {
     return attempt.members.size() == 1 || has_small_member(attempt);
   }
 
+  static bool has_planned_map(const ActiveAttempt& attempt) { return !attempt.plan->has_uniform_map; }
+
   // The small worker is the one that fails, if it is a member.
   void fail_attempt(ActiveAttempt& attempt, uint64_t step_index, uint64_t term_count) {
     for (MemberState& member : attempt.members) {
@@ -52,7 +54,7 @@ class MemoryFallbackTest : public ::testing::Test {
       report.phase = has_failed ? AttemptPhase::kCapacityExceeded : AttemptPhase::kInterrupted;
       report.has_exclusive_worker = true;
       report.capacity_error = {
-          .kind = CapacityKind::kMemory, .message = "", .step_index = step_index, .term_count = term_count};
+          .kind = failure_kind_, .message = "", .step_index = step_index, .term_count = term_count};
     }
     update_runs(cluster_->state);
   }
@@ -98,6 +100,7 @@ class MemoryFallbackTest : public ::testing::Test {
 
   std::optional<SimulatedCluster> cluster_;
   std::string job_id_;
+  CapacityKind failure_kind_ = CapacityKind::kMemory;
 };
 
 TEST_F(MemoryFallbackTest, AStepIsTriedFromItsOwnCheckpoint) {
@@ -245,6 +248,64 @@ TEST_F(MemoryFallbackTest, ANewLeaderRefusesNoStepBeforeTheCheckpoint) {
   ASSERT_EQ(finish_job(has_small_member, has_small_member), JobState::kRefused);
   expect_refusal_with_operator();
   EXPECT_NE(find_kept_operator(cluster_->state, cluster_->state.jobs.at(job_id_).record, 0), nullptr);
+}
+
+// Bugs 1138, 1139 and 1140.
+TEST_F(MemoryFallbackTest, AStepIsTriedWithAUniformMapOnAllWorkers) {
+  for (const CapacityKind kind : {CapacityKind::kMemory, CapacityKind::kIndexCeiling}) {
+    failure_kind_ = kind;
+    submit_job(3);
+    const auto fails_step = [](const ActiveAttempt& attempt) {
+      return has_planned_map(attempt) || attempt.members.size() < 4;
+    };
+    EXPECT_EQ(finish_job(fails_step), JobState::kSucceeded) << nlohmann::json(kind);
+  }
+}
+
+TEST_F(MemoryFallbackTest, AUniformMapIsTriedBeforeTheRunWaitsForAWorker) {
+  for (const CapacityKind kind : {CapacityKind::kMemory, CapacityKind::kIndexCeiling}) {
+    failure_kind_ = kind;
+    submit_job(3);
+    cluster_->kill_worker("w0");
+    EXPECT_EQ(finish_job(has_planned_map), JobState::kSucceeded) << nlohmann::json(kind);
+  }
+}
+
+TEST_F(MemoryFallbackTest, ARunThatHasWaitedForAWorkerPlansItsMapAgain) {
+  submit_job(3);
+  cluster_->kill_worker("w0");
+  ASSERT_TRUE(run_until_paused([](const ActiveAttempt&) { return true; }));
+  cluster_->restart_worker("w0");
+  ASSERT_TRUE(cluster_->run_until([&] { return find_attempt() != nullptr; }));
+  EXPECT_TRUE(has_planned_map(*find_attempt()));
+}
+
+TEST_F(MemoryFallbackTest, ANewLeaderKeepsTheUniformMap) {
+  submit_job(3);
+  const auto has_passed_step = [&] {
+    const ActiveAttempt* attempt = find_attempt();
+    return attempt != nullptr && attempt->members.front().report &&
+           attempt->members.front().report->step_index > kLimitingStep;
+  };
+  ASSERT_TRUE(run_with_failures(has_passed_step, has_planned_map));
+  cluster_->replace_leader();
+  cluster_->advance_time(5);
+  cluster_->kill_worker("small");
+  ASSERT_TRUE(cluster_->run_until([&] { return find_attempt() != nullptr && find_attempt()->members.size() == 3; }));
+  EXPECT_FALSE(has_planned_map(*find_attempt()));
+}
+
+TEST_F(MemoryFallbackTest, AStepAboveTheIndexCeilingIsRefusedWithoutATryOnFewerWorkers) {
+  failure_kind_ = CapacityKind::kIndexCeiling;
+  submit_job(3);
+  std::set<std::pair<size_t, bool>> placements;
+  const auto fails_step = [&](const ActiveAttempt& attempt) {
+    placements.emplace(attempt.members.size(), attempt.plan->has_uniform_map);
+    return true;
+  };
+  ASSERT_EQ(finish_job(fails_step), JobState::kRefused);
+  expect_refusal_with_operator();
+  EXPECT_EQ(placements, (std::set<std::pair<size_t, bool>>{{4, false}, {4, true}}));
 }
 
 }  // namespace

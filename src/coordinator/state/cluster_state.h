@@ -119,10 +119,11 @@ struct DeferredFallback {
 // The ways in which a run may still fit after it has failed with all the memory that its job can have. Only a failure
 // with all the memory that a fallback can have uses it up.
 struct MemoryFallbacks {
-  // The furthest failure, which is the refusal unless a fallback passes its step, and the `worker_count` of its
-  // attempt.
+  // The furthest failure, which is the refusal unless a fallback passes its step, and the workers and the map of
+  // its attempt.
   std::optional<CapacityError> error;
   std::optional<uint32_t> error_worker_count;
+  bool error_has_uniform_map = false;
   bool is_restore_error = false;
 
   // The run saves this step and restarts from it, which frees the memory that earlier steps have left allocated.
@@ -131,8 +132,10 @@ struct MemoryFallbacks {
   std::optional<uint32_t> worker_count;
   std::optional<DeferredFallback> deferred;  // Meanwhile `worker_count` is unset, so that the run can spread.
   bool ignores_checkpoint = false;           // A restore can need more memory than the run did.
+  bool has_uniform_map = false;              // A planned map can put far more than its share on one member.
 
-  std::map<uint64_t, FallbackHistory> histories;  // By JobCapacity::full_memory_bytes.
+  // By JobCapacity::full_memory_bytes and `has_uniform_map`.
+  std::map<std::pair<uint64_t, bool>, FallbackHistory> histories;
   bool has_tried_recomputation = false;
 };
 
@@ -153,6 +156,8 @@ struct ActiveRun {
   uint64_t min_memory_bytes = 0;  // After running out of memory; applies until the run passes `limiting_step_index`.
   uint64_t limiting_step_index = 0;
   uint32_t min_worker_count = 1;
+  // The largest plannable memory of members that have lacked memory or indices. The run is given more from then on.
+  uint64_t outgrown_bytes = 0;
   uint64_t insufficient_memory_bytes = 0;  // All live workers together had this much, and it was too little.
   uint64_t table_bytes = 0;                // The forecast of what each member needs besides its terms.
   bool has_failed_on_all_workers = false;  // For lack of memory, with or without other runs beside it.

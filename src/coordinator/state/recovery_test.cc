@@ -321,7 +321,10 @@ TEST(CapacityTest, RefusesOnlyIfEveryMemberReportsAnExclusiveWorker) {
     members[1].report->has_exclusive_worker = is_exclusive;
     update_runs(cluster.state);
     EXPECT_TRUE(cluster.state.attempts.empty());
-    EXPECT_EQ(cluster.state.active_jobs.begin()->second.runs.at(0).refusal.has_value(), is_exclusive);
+    // The error becomes the refusal unless the try with the uniform map passes its step.
+    const MemoryFallbacks& fallbacks = cluster.state.active_jobs.begin()->second.runs.at(0).fallbacks;
+    EXPECT_EQ(fallbacks.error.has_value(), is_exclusive);
+    EXPECT_EQ(fallbacks.has_uniform_map, is_exclusive);
   }
 }
 

@@ -24,7 +24,9 @@ Totals LayerOperator::gather_totals(const Totals& totals, WorkerLoad load, std::
   const Phase phase("totals");
   constexpr size_t kLoadWordCount = sizeof(WorkerLoad) / sizeof(uint64_t);
   load.slot_count = get_slot_count();
-  load.has_spare_memory = context_.budget.get_free_bytes() > context_.budget.get_used_bytes() / 2 ? 1 : 0;
+  const bool has_spare_indices = get_slot_count() + get_slot_count() / 2 < context_.index_ceiling;
+  const bool has_spare_bytes = context_.budget.get_free_bytes() > context_.budget.get_used_bytes() / 2;
+  load.has_spare_memory = has_spare_indices && has_spare_bytes ? 1 : 0;
   load.needs_larger_index = get_slot_count() + new_slot_count_ >= context_.index.get_capacity() ? 1 : 0;
   load.moved_count = std::exchange(moved_count_, 0);
   load.move_nanoseconds = std::exchange(move_nanoseconds_, 0);

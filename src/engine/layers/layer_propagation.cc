@@ -61,7 +61,8 @@ struct LayerPropagation::Engine {
         orbits(program.symmetry, program.initial_basis->algebra, program.initial_basis->modes.size()),
         hasher(orbits),
         evaluator(make_charged_object<Evaluator>(budget, options.cancelled, *program.initial_basis, program, &orbits)),
-        terms({hasher, pool, budget, workers, options.instruction_set}, plan, *evaluator, options.index_ceiling),
+        terms({hasher, pool, budget, workers, options.instruction_set, options.use_random_hash}, plan, *evaluator,
+              options.index_ceiling),
         context(terms.get_context()) {
     pool.set_cancellation_flag(options.cancelled);
   }

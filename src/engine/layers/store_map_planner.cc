@@ -172,7 +172,7 @@ std::optional<matrix::TermMap> StoreMapPlanner::plan_map(std::span<const double>
   std::vector<Slot> origins;
   const matrix::TermList terms = sample_terms(context_, origins);
   const auto worker_count = static_cast<size_t>(std::ranges::count_if(shares, [](double share) { return share > 0; }));
-  if (worker_count > 1 && prepare_labels(branches, terms, worker_count)) {
+  if (worker_count > 1 && !context_.has_uniform_map && prepare_labels(branches, terms, worker_count)) {
     const matrix::LabelClasses classes(context_.hasher.get_orbits(), labels_.mode_labels);
     const std::vector<double> fractions = normalize_shares(shares);
     return balance_slices(classes, assign_cells(classes, labels_.cell_bit_count, fractions),

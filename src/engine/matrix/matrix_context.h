@@ -18,6 +18,7 @@ struct MatrixContext {
   MemoryBudget& budget;
   WorkerGroup& workers;
   InstructionSet instruction_set = detect_instruction_set();
+  bool has_uniform_map = false;  // Terms are placed by their fingerprints alone, without labels.
 };
 
 // A value for each thread of a pool, in separate cache lines.

@@ -23,7 +23,7 @@ struct EngineOptions {
   InstructionSet instruction_set = detect_instruction_set();
   uint32_t partition_count = kDefaultPartitionCount;
   std::optional<uint64_t> partition_capacity;  // In terms. Implies the random hash.
-  bool use_random_hash = false;                // For comparison with the planned hash.
+  bool use_random_hash = false;                // In all engines. Evenly balanced, but most gates cross.
   uint64_t index_ceiling = UINT32_MAX;         // Terms that one worker can address; lowered in tests.
   // From this many terms for each worker on, terms move only if that pays; lowered in tests. Equal on all workers.
   uint64_t large_worker_term_count = 500'000;

@@ -54,7 +54,8 @@ class TermMapPlanner {
   }
 
   std::optional<TermMap> plan_map(uint64_t min_labeled_term_count, uint64_t max_term_count) {
-    if (worker_count_ == 1 || source_count_ == 0 || term_count_ < min_labeled_term_count * worker_count_) {
+    if (context_.has_uniform_map || worker_count_ == 1 || source_count_ == 0 ||
+        term_count_ < min_labeled_term_count * worker_count_) {
       return omit_current_map(TermMap(context_.hasher.get_orbits().get_mode_count(), shares_));
     }
     survey_terms();
