@@ -5,6 +5,7 @@
 #include "engine/layers/layer_plan.h"
 #include "engine/state/schedule.h"
 #include "forecast/budget_forecaster.h"
+#include "forecast/small_runs.h"
 
 namespace paulimesh {
 namespace {
@@ -43,11 +44,22 @@ RunForecast make_run_forecast(const PilotSeries& series, const CutoffCost& cost)
   return run;
 }
 
+RunForecast scale_run_forecast(RunForecast run, const SampleSize& size) {
+  run.thread_seconds *= size.work_ratio;
+  run.peak_stored_term_count *= size.term_ratio;
+  run.operator_bytes *= size.term_ratio;
+  return run;
+}
+
 }  // namespace
 
 JobForecast make_job_forecast(const Job& job, const PilotSeries& series, double max_term_count) {
   JobForecast forecast{.point_count = static_cast<uint32_t>(job.parameter_points.size()),
-                       .has_tolerance = job.accuracy.has_value()};
+                       .has_tolerance = job.accuracy.has_value(),
+                       .observable_count = static_cast<uint32_t>(job.observables.size())};
+  const SmallRuns small_runs =
+      find_small_runs(series.get_sample_sizes(), forecast.observable_count, forecast.point_count);
+  forecast.small_ranges = small_runs.ranges;
   const double largest_factor = job.accuracy && job.accuracy->estimates_trotter_error ? kHalfStepWorkFactor : 1;
   const double min_cutoff = series.can_extrapolate() ? 0 : series.get_pilots().back().cutoff;
   for (const Truncation& truncation : job.truncations) {
@@ -55,7 +67,8 @@ JobForecast make_job_forecast(const Job& job, const PilotSeries& series, double 
     RunForecast run = make_run_forecast(series, series.predict_cost(std::max(cutoff, min_cutoff), max_term_count));
     const double mean_seconds = run.thread_seconds * series.get_mean_work_ratio() * (1 + largest_factor) / 2;
     run.thread_seconds *= largest_factor;
-    forecast.truncations.push_back({std::move(run), mean_seconds});
+    forecast.truncations.push_back(
+        {run, mean_seconds, small_runs.ranges.empty() ? RunForecast() : scale_run_forecast(run, small_runs.max_size)});
   }
   return forecast;
 }
@@ -92,8 +105,10 @@ JobForecast forecast_job(const Job& job, double machine_speed, MemoryBudget& bud
     return {};
   }
   JobForecast forecast = make_job_forecast(job, series, max_term_count);
-  for (auto& [run, mean_seconds] : forecast.truncations) {
-    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds}) *seconds *= machine_speed;
+  for (auto& [run, mean_seconds, small_run] : forecast.truncations) {
+    for (double* seconds : {&run.thread_seconds, &run.seconds_per_work, &mean_seconds, &small_run.thread_seconds,
+                            &small_run.seconds_per_work})
+      *seconds *= machine_speed;
   }
   return forecast;
 }

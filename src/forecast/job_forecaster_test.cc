@@ -28,7 +28,7 @@ Job make_ring_job(int qubit_count, const json& fields) {
            {"observable", {{{"pauli", "Z1"}, {"coefficient", 1}}}},
            {"initial_states", {std::string(qubit_count, '0')}},
            {"parameters", {{{"kick", 0.7}}}}};
-  job.update(fields);
+  job.merge_patch(fields);
   return parse_job(job.dump(), "test");
 }
 
@@ -106,6 +106,25 @@ TEST(JobForecasterTest, CancelledPilotsGiveNoForecast) {
   MemoryBudget budget;
   const Job job = make_ring_job(20, {{"truncation", {{"cutoff", 1e-9}}}});
   EXPECT_THAT(forecast_job(job, 1, budget, true).truncations, testing::IsEmpty());
+}
+
+// Bug 1147.
+TEST(JobForecasterTest, SmallObservablesDoNotGetTheForecastOfALargeOne) {
+  json observables = {{{"name", "large"}, {"terms", {{{"pauli", "Z1"}, {"coefficient", 1}}}}}};
+  for (int index = 0; index < 50; ++index)
+    observables.push_back(
+        {{"name", fmt::format("small{}", index)}, {"terms", {{{"pauli", "Z20"}, {"coefficient", 1}}}}});
+  const Job job = make_ring_job(20, {{"qubits", 21},
+                                     {"initial_states", {std::string(21, '0')}},
+                                     {"observable", nullptr},
+                                     {"observables", observables},
+                                     {"truncation", {{"cutoff", {3e-3, 1e-3}}}}});
+  const JobForecast forecast = forecast_from_pilots(job, 10'000);
+  for (uint32_t run_index = 0; run_index < count_runs(job); ++run_index) {
+    const double ratio = forecast.get_run(run_index).peak_stored_term_count /
+                         forecast.get_truncation(run_index).largest_run.peak_stored_term_count;
+    EXPECT_NEAR(ratio, run_index < 2 ? 1 : 0, 0.01) << run_index;
+  }
 }
 
 }  // namespace

@@ -111,7 +111,8 @@ void PilotSeries::compile_samples() {
                                  .truncation = static_cast<size_t>(finest - job_.truncations.begin()),
                                  .parameter_point = index % job_.parameter_points.size()};
     const uint64_t previous_bytes = budget_.get_used_bytes();
-    SampledRun run{.program = compile_within_budget(job_, selection, budget_, settings_.cancelled),
+    SampledRun run{.index = index,
+                   .program = compile_within_budget(job_, selection, budget_, settings_.cancelled),
                    .program_bytes = static_cast<double>(budget_.get_used_bytes() - previous_bytes),
                    .cutoff_scale = job_.observables[selection.observable].cutoff_scale};
     if (job_.accuracy)
@@ -209,8 +210,14 @@ void PilotSeries::run_level(double cutoff) {
 void PilotSeries::drop_smaller_runs() {
   std::ranges::stable_sort(samples_, std::greater(),
                            [](const SampledRun& run) { return run.pilots.back().term_count; });
+  const CutoffCost& largest = get_pilots().back();
   double work = 0;
-  for (const SampledRun& run : samples_) work += run.pilots.back().work;
+  for (const SampledRun& run : samples_) {
+    const CutoffCost& cost = run.pilots.back();
+    work += cost.work;
+    sample_sizes_[run.index] = {(cost.term_count + 1) / (largest.term_count + 1),
+                                cost.work < largest.work ? cost.work / largest.work : 1};
+  }
   if (work < kMaxSampleWork) return;
   const size_t kept_count = (samples_.size() + 1) / 2;
   for (SampledRun& kept = samples_[kept_count - 1]; samples_.size() > kept_count; samples_.pop_back())

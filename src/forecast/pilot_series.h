@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -29,6 +30,13 @@ struct PilotSettings {
   const std::atomic<bool>* cancelled = nullptr;
   std::function<void(const Progress&)> report_progress{};
 };
+
+// A sampled run at the finest cutoff that it has shared with the largest one. The ratios are over that run's figures.
+struct SampleSize {
+  double term_ratio = 1;
+  double work_ratio = 1;
+};
+using SampleSizes = std::map<size_t, SampleSize>;  // By observable x parameter points + point.
 
 // Runs a sample of a job's observables and parameter points at descending cutoffs. Once their sizes can be told apart,
 // each cutoff keeps the larger half of the sample, so that most of the time goes to the largest run.
@@ -62,11 +70,13 @@ class PilotSeries {
   [[nodiscard]] uint64_t get_result_bytes() const { return result_bytes_; }
   // The mean work of the sampled runs over that of the largest.
   [[nodiscard]] double get_mean_work_ratio() const;
+  [[nodiscard]] const SampleSizes& get_sample_sizes() const { return sample_sizes_; }
   // Requires a job with a tolerance; see ToleranceForecaster.
   [[nodiscard]] uint64_t predict_trusted_count() const;
 
  private:
   struct SampledRun {
+    size_t index = 0;  // As in SampleSizes.
     std::shared_ptr<const Program> program;
     double program_bytes = 0;
     double cutoff_scale = 1;
@@ -93,6 +103,7 @@ class PilotSeries {
   uint64_t result_bytes_ = 0;
   std::vector<SampledRun> samples_;  // Largest first.
   double sample_count_ = 0;          // With the dropped ones.
+  SampleSizes sample_sizes_;
   correction::TableCache table_cache_{budget_};
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -62,6 +63,7 @@ inline double interpolate_fraction(const std::vector<double>& fractions, double 
 struct TruncationForecast {
   RunForecast largest_run;         // Of the sampled observables and parameter points.
   double mean_thread_seconds = 0;  // Over them.
+  RunForecast small_run{};         // The largest of JobForecast::small_ranges.
 };
 
 struct JobForecast {
@@ -69,10 +71,20 @@ struct JobForecast {
   uint32_t point_count = 1;
   // The job chooses its cutoff as it runs, and the forecast is that of the term limit or of a predicted cutoff.
   bool has_tolerance = false;
+  uint32_t observable_count = 1;
+  // The runs that are far smaller than the largest, as half-open ranges of observable x `point_count` + point.
+  std::vector<std::pair<uint32_t, uint32_t>> small_ranges{};
 
   // `run_index` is an index into list_runs. Requires a forecast.
   [[nodiscard]] const TruncationForecast& get_truncation(uint32_t run_index) const {
     return truncations[run_index / point_count % truncations.size()];
+  }
+  [[nodiscard]] const RunForecast& get_run(uint32_t run_index) const {
+    const size_t observable_index = run_index / point_count / truncations.size() % observable_count;
+    const size_t index = observable_index * point_count + run_index % point_count;
+    const auto contains_run = [&](const auto& range) { return range.first <= index && index < range.second; };
+    const TruncationForecast& truncation = get_truncation(run_index);
+    return std::ranges::any_of(small_ranges, contains_run) ? truncation.small_run : truncation.largest_run;
   }
 };
 
@@ -83,7 +95,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunForecast, thread_seconds, pea
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StepTimes, step_count, thread_seconds, wall_seconds, busy_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BudgetProgress, term_count, peak_term_count, completed_thread_seconds,
                                                 next_step_thread_seconds, replicated_thread_seconds, recent_steps)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TruncationForecast, largest_run, mean_thread_seconds, small_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobForecast, truncations, point_count, has_tolerance, observable_count,
+                                                small_ranges)
 
 }  // namespace paulimesh

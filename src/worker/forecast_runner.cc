@@ -94,8 +94,10 @@ ForecastReport ForecastRunner::make_report(const ForecastOrder& order, const std
   }
   MemoryBudget budget(kMaxPilotBytes, &budget_);
   ForecastReport report{order, forecast_job(parsed->job, context_.settings.machine_speed, budget, is_cancelled)};
-  for (TruncationForecast& truncation : report.forecast.truncations)
-    truncation.largest_run.table_bytes += static_cast<double>(parsed->heap_bytes);
+  for (TruncationForecast& truncation : report.forecast.truncations) {
+    for (RunForecast* run : {&truncation.largest_run, &truncation.small_run})
+      run->table_bytes += static_cast<double>(parsed->heap_bytes);
+  }
   return report;
 }
 

@@ -86,7 +86,7 @@ struct JobHistory {
   std::vector<std::pair<const std::string, IdenticalRuns>*> run_groups;
 
   [[nodiscard]] const RunForecast* find_forecast(uint32_t run_index) const {
-    return forecast && !forecast->truncations.empty() ? &forecast->get_truncation(run_index).largest_run : nullptr;
+    return forecast && !forecast->truncations.empty() ? &forecast->get_run(run_index) : nullptr;
   }
 };
 
