@@ -1,12 +1,17 @@
 # Bug 1132: evicting a straggler exceeds the index ceiling, and the run restarts without end
 
-**Open.** No fix has been tried.
-
 - **Found by:** A model tester, in 0.6.0.
 - **Symptom:** A job that needs all workers for the index ceiling never ends while one of them pauses repeatedly. The leader
   evicts the straggler, the others exceed the ceiling, and the run restarts from its saved layer with the straggler. This
   repeats without a bound, in the state `running`.
-- **In 0.7.0,** on a loaded machine, the script printed: FAULT: the job is running with saved_layer None; its attempts
-  started at layers [0, 0, 0, 0, 0, 0], and were resized for ['straggler worker-1', 'straggler worker-1', 'straggler
-  worker-1', 'straggler worker-1', 'straggler worker-1']
-- **Test:** `straggler_eviction_exceeds_index_ceiling.py`, a slow expected failure.
+- **Cause:** `evict_straggler` checked only the memory of the remaining members. The leader did not know the workers'
+  ceilings, and remembered nothing of the failed attempt.
+- **Fix:** A worker registers its `index_ceiling`. A resize that the run does not need must leave each member's share of
+  the peak within three quarters of it. A forecast can be wrong, so the run also keeps the memory of the largest set of
+  members that it has outgrown (`ActiveRun::outgrown_bytes`), and never returns to a set that small. The straggler is
+  then replaced (bug 1145), or stays.
+- **Rejected:** `min_worker_count` as that bound. It is twice the failed count, so a run that has failed on 32 workers
+  could never drop one of 64.
+- **Tests:** `ResizingTest`; `straggler_eviction_exceeds_index_ceiling.py`, which is slow.
+- **Cost:** Without a spare worker, such a run proceeds at the straggler's pace. A new leader does not know
+  `outgrown_bytes`, so an eviction that the forecast permits can fail once under each leader.

@@ -1,4 +1,4 @@
-# Bug 1150: open, slow
+# Bug 1150: fixed, slow
 """Two users' long term-budget jobs do not fit together. The later one loses its time slices after a few seconds.
 
 Soon after its turn begins, it gives up a worker for "other jobs". It then lacks memory, and is discarded or suspended

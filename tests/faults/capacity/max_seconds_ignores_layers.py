@@ -1,4 +1,4 @@
-# Bug 1151: open, slow
+# Bug 1151: fixed, slow
 """On a cluster, `accuracy.max_seconds` counts 5 layers for each repetition, however many the circuit has.
 
 A circuit that lists its 400 layers therefore gets 80 times the `max_terms` of the same circuit as 80 repetitions of 5

@@ -1,4 +1,4 @@
-# Bug 1145: open, slow
+# Bug 1145: fixed, slow
 """A member that pauses for 85% of the time is never evicted from a run with `resources.workers` 3.
 
 13 workers are idle. Eviction only asks for one member less, and never replaces the straggler.

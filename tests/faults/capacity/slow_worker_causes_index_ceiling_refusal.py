@@ -1,4 +1,4 @@
-# Bug 1140: open, slow
+# Bug 1140: fixed, slow
 """A job that fits its workers is refused for the index ceiling because one of them is slow.
 
 The members move terms off the slow worker until the others exceed the ceiling, and the leader takes that for a failure

@@ -1,4 +1,4 @@
-# Bug 1147: open, slow
+# Bug 1147: fixed, slow
 """Each small point of a job is scheduled with the forecast of the job's largest point.
 
 One observable needs several of the four workers, and 200 others have three terms. --control submits the large

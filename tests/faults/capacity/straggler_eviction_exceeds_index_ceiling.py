@@ -1,4 +1,4 @@
-# Bug 1132: open, slow
+# Bug 1132: fixed, slow
 """A job that needs all workers for the index ceiling never ends while one of them pauses repeatedly.
 
 The leader evicts the straggler, the others exceed the ceiling, and the run restarts from its saved layer with the

@@ -1,4 +1,4 @@
-# Bug 1139: open, slow
+# Bug 1139: fixed, slow
 """Without a fault, 16 workers refuse a job that needs an eighth of their memory.
 
 The observable has a second, small term on other qubits, which the planner's pilot truncates. The planned map therefore

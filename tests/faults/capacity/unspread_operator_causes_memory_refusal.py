@@ -1,4 +1,4 @@
-# Bug 1138: open, slow
+# Bug 1138: fixed, slow
 """Without a fault, 16 workers refuse a Hubbard job while 15 of them hold no term.
 
 Orbit rounds keep an operator below 200,000 stored terms on one worker, also in the retries of a step that has exceeded
