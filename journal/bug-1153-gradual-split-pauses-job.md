@@ -7,6 +7,10 @@
 - **Fix:** The leader remembers the failed links for which it has isolated a worker. Until 30 s after that isolation, the
   worker counts toward the side opposite to them, and it returns once their other ends are all isolated. Of two equal sides,
   one is isolated at once.
+- **Result:** The long pause did not repeat without the fix in six later runs, so the script alone does not show the fix. In four
+  runs of each build with a record of the isolations, two of each began with workers of the larger side. Without the fix, all
+  three of them were then isolated, and the whole smaller side after 30 to 49 s. With it, exactly the smaller side was isolated
+  at the second interruption, after 7 to 9 s.
 - **Cost:** If a worker has lost its links to exactly half of the members, and only its probe arrives, a whole half is isolated
   for 10 s, and not one worker.
 - **Tests:** `SplitTest.AWorkerThatTheFirstFailedLinkIsolatedCountsTowardItsSideAndReturns`,
