@@ -48,4 +48,4 @@ The double occupancy, a correlation of neighbors, two observables in a Fermi sea
 cutoffs in such states were computed with and without the term. It widened three last bars 1.6 to 1.8 times, all of values that a symmetry keeps constant, and the others by
 at most 1.14 times, or 1.00 in the median. No job needed it: the worst error was 0.57 bars either way. It stays, since no run can tell a constant value from a hidden signal, and an exception would be a rule for one family.
 
-**Not covered.** A state whose missing correlations all have three or more qubits is not detected. Term budgets have other bars.
+**Not covered.** Missing correlations of three or more qubits were not detected until the fix of [bug 1522](bug-1522-cutoff-bar-in-graph-state.md). That fix also ended the fading. Term budgets have other bars.

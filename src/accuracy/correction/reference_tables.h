@@ -43,6 +43,9 @@ class ReferenceTables {
   [[nodiscard]] std::span<const ImageMap> get_image_maps(size_t state_index) const {
     return kept_steps_[selected_index_].image_maps[state_index];
   }
+  [[nodiscard]] const ReferenceState& get_initial_state(size_t state_index) const {
+    return initial_states_[state_index];
+  }
   // Returns the value of a string of the selected repetition in the reference of an initial state, before any rotation.
   // `model_modes` is scratch space.
   [[nodiscard]] double compute_initial_value(std::span<const Mode> modes, size_t state_index,

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "accuracy/correction/path_tracer.h"
+#include "accuracy/correction/reference_purity.h"
 #include "base/charged_allocation.h"
 #include "compiler/encoding.h"
 #include "compiler/streamed_orbits.h"
@@ -434,9 +435,11 @@ void ResidualRecorder::end_step(const ScheduledStep& step, const correction::Ref
   ErrorScales& scales = run_.result.error_scales;
   add_norm(scales.effective_l1, norms.effective_l1 + initial_norms_.effective_l1);
   add_norm(scales.residual_l1, norms.residual_l1 + initial_norms_.residual_l1);
-  if (reference != nullptr && scales.corrected_lag_count == 0 && !program_.prepared_states.empty()) {
+  if (reference != nullptr && scales.corrected_lag_count == 0) {
     select_segment({step.program_step, growth_step.operations->size()}, reference);
-    scales.missing_correlation = measure_missing_pair_correlation(*reference);
+    scales.missing_correlation =
+        std::max(measure_missing_pair_correlation(*reference),
+                 correction::measure_missing_entanglement(*reference, program_, *segment_.basis));
   }
   if (reference != nullptr) scales.corrected_lag_count = reference->get_lag_grid().count_complete_lags();
   add_hub_derivatives(std::min(norms.effective_l1 + initial_norms_.effective_l1, max_norm));

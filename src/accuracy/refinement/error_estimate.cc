@@ -28,11 +28,11 @@
 //
 // A value's bar is the root sum of squares of 1.5 U and the sum of these terms:
 // - For the differences between cutoffs: (0.4 + 0.75/K^(1/4)) D + 0.15 P/sqrt(n).
-// - For the correction's error: max(0.4 C, R P) + 1.5 (1 - w) C + max(C - P, 0). R is T over the observable's 1-norm,
-//   and at most 1.
+// - For the correction's error: max(0.4 C, 0.4 V, R P) + 1.5 (1 - w) C + max(C - P, 0). V is T times the root of the
+//   share of `truncated_l1` that has a value in the reference. R is T over the observable's 1-norm, and at most 1.
 // - For what all cutoffs share: B^3 (2.5 S + 0.15 L/sqrt(K)) + 0.5 T/sqrt(K) + 0.01 S.
-// - For the values that the correction cannot see: 3 `truncated_l1`/K, at most the factor of B^3, times the largest
-//   correlation that its reference lacks in an initial state. This fades out as P, C or U exceeds 0.01 T.
+// - For the values that the correction cannot see: 1 - B^3 times the largest correlation that its reference lacks in an
+//   initial state, times 3 `truncated_l1`/K. The last factor is at most the larger of T and the factor of B^3.
 //
 // SampleCheck then widens the bars that the sampled values contradict.
 //

@@ -25,8 +25,8 @@ constexpr double kNegligibleValueShare = 0.01;
 // If none of K random strings has a value, at most this share times 1/K of all strings has one, with 95% confidence.
 constexpr double kUnobservedStringCount = 3;
 constexpr double kMinResolvedError = 6e-8;  // Of the observable's 1-norm; twice the least truncated size.
-// The first arithmetic version whose bars include estimate_uncancelled_error.
-constexpr uint32_t kUncancelledErrorVersion = 10;
+// The first arithmetic version that scales the uncancelled and the unobserved error with the coherent size.
+constexpr uint32_t kCoherentErrorVersion = 10;
 
 double compute_square(double value) { return value * value; }
 
@@ -173,20 +173,34 @@ class WeightedEstimator final : public ValueEstimator {
     return {.missed = missed_value / total_value, .unobserved = negligible_value / total_value};
   }
 
-  // A correction of 0 is no evidence against the values that its reference lacks. The added terms then limit only the
-  // share of the truncated strings that have a value, and those values may all have one sign.
-  [[nodiscard]] double bound_unobserved_value(const RepetitionEvidence& evidence, double missed_error) const {
+  // No correction is evidence against the values that its reference lacks. The added terms limit only the share of the
+  // truncated strings that have such a value, and those values may all have one sign. Even a single string can have
+  // lost the coherent size. This applies to the share for which `missed_error` does not count already. See
+  // journal/bug-1522-cutoff-bar-in-graph-state.md.
+  [[nodiscard]] double estimate_unobserved_error(const RepetitionEvidence& evidence, const ValueShares& shares,
+                                                 double missed_error) const {
+    double share = shares.unobserved;
+    double max_error = missed_error;
+    if (model_.arithmetic_version >= kCoherentErrorVersion) {
+      share = 1 - shares.missed * compute_square(shares.missed);
+      max_error = std::max(max_error, evidence.coherent_size);
+    }
     const double truncated_l1 = result_.steps[evidence.repetition].truncated_l1;
-    return std::min(result_.error_scales.missing_correlation, 1.0) *
-           std::min(kUnobservedStringCount * truncated_l1 / evidence.sample_size, missed_error);
+    return share * (std::min(result_.error_scales.missing_correlation, 1.0) *
+                    std::min(kUnobservedStringCount * truncated_l1 / evidence.sample_size, max_error));
   }
 
-  // A correction is a signed sum, which can be small although the errors of its addends are not. The plain differences
-  // also measure the values of truncated strings, and the reference's relative error for those grows with the lost
-  // share of the operator's 2-norm. See journal/bug-1086-ring-current.md.
+  // A correction is a signed sum, which can be small although the errors of its addends are not. With random signs it
+  // would be the 2-norm of the truncated strings that have a value. The plain differences also measure those values,
+  // and the reference's relative error for them grows with the lost share of the operator's 2-norm. See
+  // journal/bug-1086-ring-current.md.
   [[nodiscard]] double estimate_uncancelled_error(const RepetitionEvidence& evidence) const {
-    if (model_.arithmetic_version < kUncancelledErrorVersion || model_.l1_norm == 0) return 0;
-    return max_plain_difference_ * std::min(evidence.coherent_size / model_.l1_norm, 1.0);
+    const double truncated_l1 = result_.steps[evidence.repetition].truncated_l1;
+    if (model_.arithmetic_version < kCoherentErrorVersion || model_.l1_norm == 0 || truncated_l1 == 0) return 0;
+    const double valued_share =
+        std::min(get_correctable_l1(result_.error_scales, evidence.repetition) / truncated_l1, 1.0);
+    return std::max(kReferenceErrorFactor * evidence.coherent_size * std::sqrt(valued_share),
+                    max_plain_difference_ * std::min(evidence.coherent_size / model_.l1_norm, 1.0));
   }
 
   [[nodiscard]] double compute_compared_error(const RepetitionEvidence& evidence, double weight, double correction_size,
@@ -204,7 +218,7 @@ class WeightedEstimator final : public ValueEstimator {
     const double missed_error =
         kMissedSizeFactor * evidence.truncated_size + kMissedBranchFactor * evidence.unsampled_error;
     const double shared_error = shares.missed * compute_square(shares.missed) * missed_error +
-                                shares.unobserved * bound_unobserved_value(evidence, missed_error) +
+                                estimate_unobserved_error(evidence, shares, missed_error) +
                                 kSamplingFactor * evidence.coherent_size / root_sample_size +
                                 kSharedSizeFactor * evidence.truncated_size;
     return difference_error + correction_error + shared_error;
