@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 import pytest
 
+from benchmarks.accuracy.exact_circuits import solve_circuit
+
 Job = dict[str, Any]
 RunJob = Callable[..., dict[str, Any]]
 
@@ -233,3 +235,23 @@ def test_current_of_a_ring_with_distant_bonds(run_job: RunJob) -> None:
     }
     state_vector_values = [0.195944758183, 0.371004132736, 0.506561360262, 0.588411764064, 0.608567128952]
     assert_errors_are_within_bars(run_job, job, state_vector_values)
+
+
+@pytest.mark.large
+def test_current_at_a_domain_wall_of_a_ring_with_distant_bonds(run_job: RunJob) -> None:
+    """The correction cancels, and the plain values of the cutoffs agree too (bug 1086)."""
+    bonds = [(site, 1, (0.1, 0.1, 0.091)) for site in (*range(0, 12, 2), *range(1, 12, 2))]
+    bonds += [(site, 4, (0.047, 0.047, -0.047)) for site in range(12)]
+    gates = [
+        {"pauli": f"{axis}{site} {axis}{(site + distance) % 12}", "angle": angle}
+        for site, distance, angles in bonds
+        for axis, angle in zip("XYZ", angles, strict=True)
+    ]
+    job = {
+        "qubits": 12,
+        "circuit": {"gates": gates, "repeat": 7},
+        "initial_states": ["000000111111"],
+        "observable": [{"pauli": "X4 Y5", "coefficient": 0.5}, {"pauli": "Y4 X5", "coefficient": -0.5}],
+        "truncation": {"cutoff": [5e-4, 1e-3, 2e-3]},
+    }
+    assert_errors_are_within_bars(run_job, job, solve_circuit(job)["values"])
