@@ -12,6 +12,7 @@
 #include "circuit/model/input_limits.h"
 #include "coordinator/runtime/request_scope.h"
 #include "coordinator/state/request_error.h"
+#include "job/system_resources.h"
 #include "logging/log.h"
 
 namespace paulimesh {
@@ -22,6 +23,9 @@ constexpr uint64_t kMaxUserBodyBytes = kSharedBodyBytes / 4 * 3;
 static_assert(kMaxUserBodyBytes >= kMaxInputBytes);
 // Below the 15 s after which the command line abandons a blocked upload, so that it receives the reason.
 constexpr std::chrono::seconds kUploadQuotaTimeout{10};
+// Each connection takes a thread. The daemons' connections, etcd calls and the machine's other daemons, which may
+// include two more coordinators, need the rest of the thread limit.
+constexpr uint64_t kClientThreadDivisor = 4;
 constexpr size_t kMinTokenLength = 16;
 constexpr std::string_view kIdPattern = "{id}";
 
@@ -83,8 +87,9 @@ ApiService::ApiService(const CoordinatorOptions& options, const std::string& lis
       }) {
   Endpoint endpoint = parse_endpoint(options.url);
   if (!listen_host.empty()) endpoint.host = listen_host;
-  server_ = std::make_unique<HttpServer>(endpoint, options.config.tls,
-                                         [this](HttpExchange& exchange) { return handle_request(exchange); });
+  server_ = std::make_unique<HttpServer>(
+      endpoint, options.config.tls, [this](HttpExchange& exchange) { return handle_request(exchange); },
+      get_thread_limit() / kClientThreadDivisor);
   log_event("coordinator_started", {{"name", options.name}, {"url", options.url}});
   coordinator_.start_election([this] { forwarder_.abort_requests(); });
 }
@@ -194,6 +199,11 @@ HttpResponse ApiService::dispatch_request(HttpExchange& exchange, std::string& r
   const std::string_view target = request.target;
   const std::string_view path = target.substr(0, target.find('?'));
   const std::string_view query = target.substr(std::min(path.size() + 1, target.size()));
+  if (!path.starts_with("/control/") && !exchange.acquire_client_slot() &&
+      fmt::format("&{}", query).find("&wait=") != std::string::npos) {
+    return make_error_response(
+        503, "the coordinator has reached its limit of client connections, so it refuses requests with 'wait'");
+  }
   const Leadership leadership = coordinator_.get_leadership();
   const std::string& name = coordinator_.get_options().name;
   if (request.method == "GET") {

@@ -11,6 +11,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "base/address_space.h"
 #include "circuit/model/job.h"
 #include "logging/json_text.h"
 #include "logging/log.h"
@@ -25,6 +26,7 @@ namespace {
 namespace ip = boost::asio::ip;
 
 constexpr size_t kMaxConnectionCount = 16'384;
+constexpr size_t kMaxClientCount = kMaxConnectionCount / 4 * 3;  // The others are left to the daemons.
 constexpr std::chrono::seconds kFirstRequestTimeout{10};
 constexpr std::chrono::seconds kIdleTimeout{60};
 constexpr std::chrono::seconds kTransferTimeout{30};
@@ -46,6 +48,11 @@ std::string HttpExchange::get_header(const std::string& name) const {
   return header == request_.headers.end() ? "" : header->second;
 }
 
+bool HttpExchange::acquire_client_slot() {
+  is_over_client_limit_ = !acquire_slot_();
+  return !is_over_client_limit_;
+}
+
 const std::string& HttpExchange::read_body(uint64_t max_byte_count, BodyReservation reservation) {
   if (!std::exchange(has_read_body_, true)) {
     body_reservation_ = std::move(reservation);
@@ -59,6 +66,7 @@ void HttpExchange::write_chunk(std::string_view data) {
   if (!std::exchange(is_streaming_, true)) {
     HttpResponse response;
     add_default_headers(response, content_type_);
+    if (is_over_client_limit_) connection_.disable_reuse();
     connection_.write_chunked_header(response);
   }
   if (!data.empty()) connection_.write_chunk(data, check_preemption_);
@@ -71,6 +79,7 @@ bool HttpExchange::finish_response(HttpResponse response) {
   }
   if (get_header("transfer-encoding").empty() && std::atoll(get_header("content-length").c_str()) == 0) read_body(0);
   add_default_headers(response, content_type_);
+  if (is_over_client_limit_) connection_.disable_reuse();
   connection_.write_response(response);
   if (!connection_.is_reusable()) connection_.discard_input();
   return connection_.is_reusable();
@@ -88,8 +97,10 @@ HttpResponse make_error_response(int status, const std::string& message) {
 
 class HttpServer::Implementation {
  public:
-  Implementation(const Endpoint& endpoint, const TlsFiles& tls, Handler handler)
-      : tls_(endpoint.uses_tls ? make_http_tls_context(tls) : nullptr), handler_(std::move(handler)) {
+  Implementation(const Endpoint& endpoint, const TlsFiles& tls, Handler handler, uint64_t max_client_count)
+      : tls_(endpoint.uses_tls ? make_http_tls_context(tls) : nullptr),
+        handler_(std::move(handler)),
+        free_client_count_(std::min<uint64_t>(max_client_count, kMaxClientCount)) {
     std::set<ip::tcp::endpoint> addresses;
     for (const auto& entry : ip::tcp::resolver(context_).resolve(endpoint.host, std::to_string(endpoint.port), {})) {
       if (!tls_ && !entry.endpoint().address().is_loopback()) {
@@ -137,6 +148,7 @@ class HttpServer::Implementation {
       try {
         const int descriptor = ::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC);
         if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "accept");
+        restore_address_space_reserve();
         auto connection = std::make_shared<HttpConnection>(tls_);
         connection->adopt_socket(descriptor);
         const MutexLock lock(mutex_);
@@ -152,9 +164,17 @@ class HttpServer::Implementation {
     }
   }
 
-  bool serve_request(HttpConnection& connection) {
+  bool take_client_slot() {
+    uint64_t free_count = free_client_count_;
+    while (free_count > 0 && !free_client_count_.compare_exchange_weak(free_count, free_count - 1)) {
+    }
+    return free_count > 0;
+  }
+
+  bool serve_request(HttpConnection& connection, bool& has_client_slot) {
     try {
-      HttpExchange exchange(connection, connection.read_request_header());
+      HttpExchange exchange(connection, connection.read_request_header(),
+                            [&] { return has_client_slot = has_client_slot || take_client_slot(); });
       connection.set_timeout(kTransferTimeout);
       return exchange.finish_response(handler_(exchange));
     } catch (const HttpMessageError& error) {
@@ -167,19 +187,21 @@ class HttpServer::Implementation {
   }
 
   void serve_connection(HttpConnection& connection) {
+    bool has_client_slot = false;
     try {
       connection.set_timeout(kFirstRequestTimeout);
       connection.perform_server_handshake();
-      while (serve_request(connection)) connection.set_timeout(kIdleTimeout);
-    } catch (const HttpConnectionError&) {
-      return;  // The client has gone.
+      while (serve_request(connection, has_client_slot)) connection.set_timeout(kIdleTimeout);
+    } catch (const HttpConnectionError&) {  // NOLINT(bugprone-empty-catch): the client has gone.
     } catch (const std::exception& error) {
       log_warning("request_failed", {{"message", error.what()}});
     }
+    if (has_client_slot) ++free_client_count_;
   }
 
   const HttpTlsContext tls_;
   const Handler handler_;
+  std::atomic<uint64_t> free_client_count_;
   boost::asio::io_context context_;
   std::list<ip::tcp::acceptor> acceptors_;
   std::atomic<bool> is_stopping_ = false;
@@ -188,8 +210,8 @@ class HttpServer::Implementation {
   std::vector<std::jthread> accept_threads_;
 };
 
-HttpServer::HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler)
-    : implementation_(std::make_unique<Implementation>(endpoint, tls, std::move(handler))) {}
+HttpServer::HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler, uint64_t max_client_count)
+    : implementation_(std::make_unique<Implementation>(endpoint, tls, std::move(handler), max_client_count)) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -12,8 +12,12 @@ namespace paulimesh {
 // One request. Its body is read on demand, so that a request can be rejected before a large body arrives.
 class HttpExchange {
  public:
-  HttpExchange(HttpConnection& connection, HttpRequest request)
-      : connection_(connection), request_(std::move(request)) {}
+  HttpExchange(HttpConnection& connection, HttpRequest request, std::function<bool()> acquire_slot)
+      : connection_(connection), request_(std::move(request)), acquire_slot_(std::move(acquire_slot)) {}
+
+  // Counts the connection, until it closes, against the server's `max_client_count`. At that limit it returns false:
+  // the handler then must not wait, and the connection closes after the response.
+  bool acquire_client_slot();
 
   [[nodiscard]] const HttpRequest& get_request() const { return request_; }
   [[nodiscard]] std::string get_header(const std::string& name) const;
@@ -46,6 +50,8 @@ class HttpExchange {
   HttpConnection& connection_;
   BodyReservation body_reservation_;
   HttpRequest request_;
+  std::function<bool()> acquire_slot_;
+  bool is_over_client_limit_ = false;
   std::function<void()> check_chunk_;
   std::function<void()> check_preemption_;
   std::string content_type_ = "application/json";
@@ -62,7 +68,7 @@ class HttpServer {
 
   // Listens on every address of `endpoint.host`. Throws InvalidInput if one is not a loopback address and there is
   // no TLS.
-  HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler);
+  HttpServer(const Endpoint& endpoint, const TlsFiles& tls, Handler handler, uint64_t max_client_count = UINT64_MAX);
   // Closes the connections, and waits for the handlers.
   ~HttpServer();
   HttpServer(const HttpServer&) = delete;

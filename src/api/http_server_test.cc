@@ -48,6 +48,37 @@ TEST(HttpServerTest, RejectsMalformedAndOversizedHeaders) {
   EXPECT_EQ(client.send_request({"GET", "/"}, kTimeout).status, 200);
 }
 
+TEST(HttpServerTest, ClosesClientConnectionsBeyondTheLimitAfterTheirResponse) {
+  const auto report_slot = [](HttpExchange& exchange) {
+    const bool is_client = exchange.get_request().target == "/client";
+    return HttpResponse{200, is_client && !exchange.acquire_client_slot() ? "over" : "within"};
+  };
+  const HttpServer server({false, "127.0.0.1", 0}, {}, report_slot, 1);
+  const Endpoint endpoint = parse_endpoint(get_url(server));
+  const auto send_request = [&](HttpConnection& connection, const char* target) {
+    connection.write_request({.target = target}, endpoint, "");
+    const std::string body = connection.read_response(nullptr).body;
+    return body + (connection.is_reusable() ? ", open" : ", closed");
+  };
+  const auto open_connection = [&] {
+    auto connection = std::make_unique<HttpConnection>(nullptr);
+    connection->set_timeout(kTimeout);
+    connection->connect_to_server(endpoint);
+    return connection;
+  };
+  auto first_connection = open_connection();
+  EXPECT_EQ(send_request(*first_connection, "/client"), "within, open");
+  EXPECT_EQ(send_request(*open_connection(), "/client"), "over, closed");
+  EXPECT_EQ(send_request(*open_connection(), "/daemon"), "within, open");
+  EXPECT_EQ(send_request(*first_connection, "/client"), "within, open");
+  first_connection.reset();
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (send_request(*open_connection(), "/client") != "within, open") {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 TEST(HttpServerTest, RefusesPlainTextBeyondLoopback) {
   EXPECT_THROW(HttpServer({false, "0.0.0.0", 0}, {}, echo_body), InvalidInput);
 }

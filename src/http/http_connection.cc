@@ -250,6 +250,8 @@ void HttpConnection::abort_connection() { implementation_->stream.socket.abort_s
 
 bool HttpConnection::is_reusable() const { return implementation_->is_reusable; }
 
+void HttpConnection::disable_reuse() { implementation_->is_reusable = false; }
+
 bool HttpConnection::is_peer_closed() const { return implementation_->stream.socket.is_peer_closed(); }
 
 void HttpConnection::connect_to_server(const Endpoint& endpoint) {

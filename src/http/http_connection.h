@@ -57,6 +57,8 @@ class HttpConnection {
   // Makes the present and all later calls fail. May be called from any thread.
   void abort_connection();
   [[nodiscard]] bool is_reusable() const;
+  // Makes the next response announce that the connection closes.
+  void disable_reuse();
   // Whether the peer has closed its side of the connection. Does not block.
   [[nodiscard]] bool is_peer_closed() const;
 

@@ -1,6 +1,7 @@
 #include "job/system_resources.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -62,6 +63,16 @@ uint64_t get_default_memory_bytes(const fs::path& root) {
     }
   }
   return std::min(byte_count, get_address_space_limit().value_or(UINT64_MAX)) / 5 * 4;
+}
+
+uint64_t get_thread_limit(const fs::path& root) {
+  constexpr uint64_t kStackBytes = 8 << 20;
+  uint64_t thread_count = get_address_space_limit().value_or(UINT64_MAX) / kStackBytes;
+  if (rlimit limit{}; getrlimit(RLIMIT_NPROC, &limit) == 0)
+    thread_count = std::min<uint64_t>(thread_count, limit.rlim_cur);
+  for (const fs::path& directory : list_cgroup_directories(root, "pids"))
+    thread_count = std::min(thread_count, read_limit(directory / "pids.max").value_or(UINT64_MAX));
+  return thread_count;
 }
 
 uint32_t get_default_thread_count(const fs::path& root) {

@@ -14,6 +14,10 @@ uint64_t get_default_memory_bytes(const std::filesystem::path& root = "/");
 // for each 128 MiB of the address space limit.
 uint32_t get_default_thread_count(const std::filesystem::path& root = "/");
 
+// Returns the most threads that this process can have: the lowest of `ulimit -u`, the cgroup's pids.max, and the number
+// of 8 MiB stacks in the address space limit. The first two also count other processes.
+uint64_t get_thread_limit(const std::filesystem::path& root = "/");
+
 // The kernel's counts of OOM kills, whichever limit has caused them.
 struct OomKillCounts {
   uint64_t machine_count = 0;

@@ -284,7 +284,12 @@ class WorkerSession::Implementation {
     version_ = reply.version;
     has_applied_state_ = true;
     lock.unlock();
-    delegate_.apply_desired_state(*reply.state);
+    try {
+      delegate_.apply_desired_state(*reply.state);
+    } catch (const std::exception&) {
+      update_state([&] { version_ = 0; });  // An attempt got no thread, so the state is requested again.
+      throw;
+    }
     return true;
   }
 

@@ -95,8 +95,14 @@ void EtcdClient::shut_down() {
 
 void EtcdClient::start_try(const std::shared_ptr<Call>& call, size_t member_index) {
   tries_.remove_if([](const auto& ended) { return ended.wait_for(Clock::duration()) == std::future_status::ready; });
+  try {
+    tries_.push_back(std::async(std::launch::async, [this, call, member_index] { run_try(*call, member_index); }));
+  } catch (const std::system_error& error) {
+    call->connection_message = fmt::format("cannot start a thread for the request: {}", error.what());
+    call->failed_members.insert(member_index);
+    return;
+  }
   if (!silent_since_[member_index]) silent_since_[member_index] = Clock::now();
-  tries_.push_back(std::async(std::launch::async, [this, call, member_index] { run_try(*call, member_index); }));
 }
 
 void EtcdClient::run_try(Call& call, size_t member_index) {

@@ -1,4 +1,4 @@
-# Bug 1134: open, slow
+# Bug 1134: fixed, slow
 """Under `ulimit -u 1024`, waiting clients exhaust the threads, and the leading coordinator aborts.
 
 A local cluster runs as an otherwise unused user id. 800 clients wait for one job with `?wait=60`, and try the next
@@ -9,6 +9,7 @@ import json
 import os
 import resource
 import select
+import shutil
 import subprocess
 import time
 
@@ -24,6 +25,7 @@ TIMEOUT_SECONDS = 40
 class LimitedCluster(LocalCluster):
     def start_processes(self, binary=BINARY):
         os.chown(self.directory, USER_ID, USER_ID)
+        binary = shutil.copy(binary, self.directory)  # The user may have no access to the build directory.
         subprocess.run(
             [
                 "prlimit",
@@ -39,6 +41,7 @@ class LimitedCluster(LocalCluster):
             stdout=subprocess.DEVNULL,
             user=USER_ID,
             group=USER_ID,
+            cwd=self.directory,
             env=os.environ | {"TMPDIR": str(self.directory)},
         )
         self.config = json.loads((self.directory / "cluster.json").read_text())
