@@ -749,6 +749,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1341](bug-1341-import-into-old-backup-lacks-files.md): an old backup imports later records without their files
 - [1310](bug-1310-capacity-changes-default-rule.md): `partition_capacity` changed the points of a job with the default rule
 - [1380](bug-1380-cache-fails-saves.md): the layer rule's cache made saves fail, and a job that fits was refused
+- [1400](bug-1400-caches-fail-unreserved-allocations.md): only the layer rule's cache yielded to allocations that no budget counts
 - [1600](bug-1600-older-copy-takes-retained-writes.md): `cluster down` in an older copy took a moved cluster's last writes
 - [1601](bug-1601-result-omits-rule.md): the cutoff of a result with `accuracy` did not reproduce its operator
 - [1540](bug-1540-renamed-copy-is-called-outdated.md): `machine start` called the latest directory an outdated copy after a rename
@@ -757,6 +758,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1543](bug-1543-backup-keeps-rolled-back-refusal.md): a backup reported lost data after a rollback to an earlier refusal
 - [1500](bug-1500-removed-terms-exceed-ceiling.md): removed terms counted against the index ceiling under the layer rule
 - [1501](bug-1501-state-values-exceed-memory.md): the layer rule's values for many initial states caused a refusal
+- [1502](bug-1502-parallel-copies-exceed-memory.md): parallel copies of large files took a worker beyond its `--memory`
 - [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch
 - [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer
 - [1523](bug-1523-default-rule-for-long-strings.md): the default layer rule had larger errors for long strings

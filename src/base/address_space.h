@@ -13,4 +13,15 @@ std::optional<uint64_t> get_address_space_limit();
 // before starting threads.
 void limit_allocator_arenas(uint32_t arena_count);
 
+// Under an address space limit, maps up to 16 MiB that no run may take, so that the small allocations of a daemon's
+// service threads succeed after a run has exhausted the rest. The three functions allocate nothing.
+void create_address_space_reserve();
+// Unmaps a part of the reserve. Returns false if none is left.
+bool release_address_space_reserve();
+// Maps the released parts again, and returns whether the reserve is complete.
+bool restore_address_space_reserve();
+
+// Whether the address space limit leaves no room for the stack of another thread.
+bool lacks_stack_address_space();
+
 }  // namespace paulimesh

@@ -6,6 +6,8 @@
 #include <exception>
 #include <optional>
 
+#include "base/address_space.h"
+#include "base/background_evictor.h"
 #include "base/resident_memory.h"
 
 namespace paulimesh {
@@ -14,6 +16,7 @@ namespace {
 constexpr int64_t kReservationStepBytes = 256 << 10;
 constexpr int64_t kChunkHeaderBytes = 8;
 constexpr size_t kMinFailingBytes = 1 << 10;
+constexpr size_t kMaxReserveAllocationBytes = 16 << 10;  // Below the size of a stripe.
 constexpr uint32_t kAllocationsPerInterruptionCheck = 4096;
 
 struct HeapMeter {
@@ -38,10 +41,11 @@ bool fits_resident_limit(size_t byte_count) {
     return true;
   }
   unchecked_bytes = 0;
+  const uint64_t checked_bytes = std::max<uint64_t>(byte_count, kReservationStepBytes);
   try {
-    check_resident_memory(std::max<uint64_t>(byte_count, kReservationStepBytes));
-  } catch (const LimitExceeded&) {
-    return false;
+    check_resident_memory(checked_bytes);
+  } catch (const LimitExceeded& shortage) {
+    if (!BackgroundEvictor::evict_for_allocation(checked_bytes, shortage)) return false;
   }
   return true;
 }
@@ -88,6 +92,12 @@ void* allocate_bytes(size_t byte_count) noexcept {
   if (meter != nullptr && (is_interrupted(*meter) || !reserve_allocation(*meter, byte_count))) return nullptr;
   if (checks_resident_memory && !fits_resident_limit(byte_count)) return nullptr;
   void* pointer = std::malloc(std::max<size_t>(byte_count, 1));
+  // A run or a parse handles a failed allocation, and must leave the reserve to the threads that cannot.
+  const bool is_failure_handled = (meter != nullptr || checks_resident_memory) && byte_count >= kMinFailingBytes;
+  while (pointer == nullptr && !is_failure_handled && byte_count <= kMaxReserveAllocationBytes &&
+         release_address_space_reserve()) {
+    pointer = std::malloc(std::max<size_t>(byte_count, 1));
+  }
   if (meter != nullptr && pointer != nullptr) meter->used_bytes += get_chunk_bytes(pointer);
   return pointer;
 }
@@ -109,6 +119,20 @@ void* allocate_or_throw(size_t byte_count) {
 ResidentCheckScope::ResidentCheckScope() : was_checking_(std::exchange(checks_resident_memory, true)) {}
 
 ResidentCheckScope::~ResidentCheckScope() { checks_resident_memory = was_checking_; }
+
+HeapCharge::HeapCharge(uint64_t byte_count) : byte_count_(static_cast<int64_t>(byte_count)) {
+  if (active_meter == nullptr) return;
+  if (!reserve_allocation(*active_meter, byte_count)) throw std::bad_alloc();
+  active_meter->used_bytes += byte_count_;
+}
+
+HeapCharge::~HeapCharge() {
+  if (active_meter != nullptr) active_meter->used_bytes -= byte_count_;
+}
+
+UnmeteredScope::UnmeteredScope() : suspended_meter_(std::exchange(active_meter, nullptr)) {}
+
+UnmeteredScope::~UnmeteredScope() { active_meter = static_cast<HeapMeter*>(suspended_meter_); }
 
 void run_with_heap_meter(Reservation& reservation, const std::function<void()>& action,
                          const std::function<void()>& check_interruption) {

@@ -23,8 +23,34 @@ class HeapLimitExceeded : public LimitExceeded {
 void run_with_heap_meter(Reservation& reservation, const std::function<void()>& action,
                          const std::function<void()>& check_interruption = nullptr);
 
-// While it exists, this thread's operator new applies check_resident_memory, and throws std::bad_alloc if that fails.
-// It bounds the memory that no budget counts. An allocation below 1 KiB, as a destructor may make, never fails.
+// These two serve blocks of which only a known part is ever written: charge that part, and allocate and free the blocks
+// within an UnmeteredScope. Both objects must end under the heap meter under which they began.
+class HeapCharge {
+ public:
+  // Adds `byte_count` to this thread's heap meter, if it has one. Throws std::bad_alloc, as an allocation would.
+  explicit HeapCharge(uint64_t byte_count);
+  ~HeapCharge();
+  HeapCharge(const HeapCharge&) = delete;
+  HeapCharge& operator=(const HeapCharge&) = delete;
+
+ private:
+  int64_t byte_count_;
+};
+
+class UnmeteredScope {
+ public:
+  UnmeteredScope();
+  ~UnmeteredScope();
+  UnmeteredScope(const UnmeteredScope&) = delete;
+  UnmeteredScope& operator=(const UnmeteredScope&) = delete;
+
+ private:
+  void* suspended_meter_;
+};
+
+// While it exists, this thread's operator new applies check_resident_memory, and throws std::bad_alloc if that fails
+// even after the BackgroundEvictor has evicted the caches. It bounds the memory that no budget counts. An allocation
+// below 1 KiB, as a destructor may make, never fails.
 class ResidentCheckScope {
  public:
   ResidentCheckScope();

@@ -68,6 +68,7 @@ MappedRegion::MappedRegion(size_t byte_count, size_t huge_page_offset)
       return;
     }
   }
+  if (!restore_address_space_reserve()) throw std::bad_alloc();
   size_t mapped_bytes = get_mapped_bytes(byte_count);
   mapping_ = take_unused_mapping(mapped_bytes, huge_page_offset);
   const bool is_new = mapping_ == nullptr;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/resident_memory.h"
+#include "base/thread_start.h"
 
 namespace paulimesh {
 namespace {
@@ -44,7 +45,7 @@ PagePool::PagePool(size_t capacity_bytes, size_t expected_bytes, ThreadPool& thr
     : region_(capacity_bytes, 0), threads_(threads), free_ranges_{{0, capacity_bytes}} {
   std::list<PagePool*> new_entry{this};
   touching_thread_ =
-      std::thread([this, byte_count = std::min(expected_bytes, capacity_bytes)] { touch_pages(byte_count); });
+      start_attempt_thread([this, byte_count = std::min(expected_bytes, capacity_bytes)] { touch_pages(byte_count); });
   PagePoolRegistry& registry = get_page_pool_registry();
   const std::scoped_lock lock(registry.mutex);
   registry.pools.splice(registry.pools.end(), new_entry);

@@ -110,6 +110,8 @@ ResidentEvictor::~ResidentEvictor() {
 
 bool check_resident_memory(uint64_t byte_count) {
   ResidentLimit& limit = get_resident_limit();
+  if (limit.limit_bytes != 0 && !restore_address_space_reserve())
+    throw LimitExceeded("the process has reached its address space limit", std::max<uint64_t>(byte_count, 1), 0);
   if (limit.limit_bytes == 0 || limit.unchecked_bytes.fetch_add(byte_count) + byte_count < kCheckIntervalBytes)
     return true;
   limit.unchecked_bytes = 0;

@@ -7,6 +7,7 @@
 
 #include "base/heap_meter.h"
 #include "base/resident_memory.h"
+#include "base/thread_start.h"
 
 namespace paulimesh {
 namespace {
@@ -73,10 +74,12 @@ void ThreadPool::run_tasks(size_t task_count, const Task& task) {
     return;
   }
   while (threads_.size() + 1 < useful_thread_count) {
-    threads_.emplace_back([this, thread_index = threads_.size() + 1, margin_flag = get_resident_margin_flag()] {
-      set_resident_margin_flag(margin_flag);
-      run_thread(static_cast<uint32_t>(thread_index));
-    });
+    threads_.reserve(useful_thread_count);
+    threads_.push_back(
+        start_attempt_thread([this, thread_index = threads_.size() + 1, margin_flag = get_resident_margin_flag()] {
+          set_resident_margin_flag(margin_flag);
+          run_thread(static_cast<uint32_t>(thread_index));
+        }));
   }
   task_ = &task;
   task_count_ = static_cast<int64_t>(task_count);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "accuracy/correction/table_cache.h"
+#include "base/background_evictor.h"
 #include "job/job_result.h"
 #include "job/local_run.h"
 
@@ -73,6 +74,7 @@ class LocalRunner {
   const LocalOptions options_;
   const size_t run_count_;
   MemoryBudget budget_;
+  BackgroundEvictor evictor_{budget_};
   correction::TableCache table_cache_{budget_};
   std::shared_ptr<LocalRun> single_run_;
   std::atomic<bool> has_failed_ = false;

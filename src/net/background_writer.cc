@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/thread_start.h"
+
 namespace paulimesh {
 
 BackgroundWriter::~BackgroundWriter() {
@@ -19,9 +21,27 @@ void BackgroundWriter::write_messages(PeerLink& link) {
   // Without a connection, this is called again when one is attached.
   if (link.write_queued_messages() || link.get_descriptor() < 0) return;
   const std::scoped_lock lock(mutex_);
-  added_links_.insert(&link);
-  if (!thread_.joinable()) thread_ = std::thread([this] { poll_blocked_links(); });
+  try {
+    added_links_.insert(&link);
+    if (!thread_.joinable()) thread_ = start_attempt_thread([this] { run_thread(); });
+  } catch (const std::exception&) {
+    failure_ = std::current_exception();
+  }
   wakeup_.set_event();
+}
+
+void BackgroundWriter::check_failure() {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void BackgroundWriter::run_thread() {
+  try {
+    poll_blocked_links();
+  } catch (const std::exception&) {
+    const std::scoped_lock lock(mutex_);
+    failure_ = std::current_exception();
+  }
 }
 
 void BackgroundWriter::poll_blocked_links() {

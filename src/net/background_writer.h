@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -19,14 +20,18 @@ class BackgroundWriter {
 
   // Writes what `link` accepts now, and the rest on a thread that starts at the first need.
   void write_messages(PeerLink& link);
+  // Throws the error with which the thread has ended or has failed to start, such as std::bad_alloc.
+  void check_failure();
 
  private:
+  void run_thread();
   void poll_blocked_links();
 
   WakeupEvent wakeup_;
   std::mutex mutex_;
   std::set<PeerLink*> added_links_;
   bool stopping_ = false;
+  std::exception_ptr failure_;
   std::thread thread_;
 };
 

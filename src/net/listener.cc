@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <vector>
 
+#include "base/thread_start.h"
 #include "net/socket_address.h"
 
 namespace paulimesh {
@@ -29,7 +30,7 @@ Listener::Listener(const std::string& address, const TlsContext* tls, Handler ha
       listen(socket_.get_value(), SOMAXCONN) != 0) {
     throw_socket_error("listen on " + address);
   }
-  thread_ = std::thread([this] { serve_connections(); });
+  thread_ = std::thread([this] { run_service_loop([this] { serve_connections(); }); });
 }
 
 Listener::~Listener() {

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/address_space.h"
+
 namespace paulimesh {
 namespace {
 
@@ -24,6 +26,7 @@ void configure_daemon_process() {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  create_address_space_reserve();
   const sigset_t signals = make_stop_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }

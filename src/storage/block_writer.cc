@@ -8,6 +8,8 @@
 #include <chrono>
 #include <system_error>
 
+#include "base/thread_start.h"
+
 namespace paulimesh {
 namespace {
 
@@ -29,7 +31,7 @@ void BlockWriter::append_bytes(std::string_view bytes) {
       write_bytes(part);
     } else {
       if (!blocks_[0]) blocks_[0].reset(static_cast<char*>(std::aligned_alloc(kDirectAlignment, kBlockBytes)));
-      if (!blocks_[0]) throw std::system_error(ENOMEM, std::generic_category(), "write " + path_);
+      if (!blocks_[0]) throw std::bad_alloc();
       std::ranges::copy(part, blocks_[0].get() + buffered_count_);
       buffered_count_ += part.size();
     }
@@ -39,7 +41,7 @@ void BlockWriter::append_bytes(std::string_view bytes) {
     buffered_count_ = 0;
     wait_for_block();
     std::swap(blocks_[0], blocks_[1]);
-    pending_write_ = std::async(std::launch::async, [this] { write_block(blocks_[1].get()); });
+    pending_write_ = start_async_task([this] { write_block(blocks_[1].get()); });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 
 namespace paulimesh {
 namespace {
@@ -18,6 +19,7 @@ std::string compress_record(std::string_view content, Compression compression) {
   std::string record(ZSTD_compressBound(content.size()), '\0');
   const int level = compression == Compression::kCompact ? 1 : ZSTD_minCLevel();
   const size_t size = ZSTD_compress(record.data(), record.size(), content.data(), content.size(), level);
+  if (ZSTD_getErrorCode(size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
   if (ZSTD_isError(size) != 0) throw std::runtime_error(fmt::format("zstd: {}", ZSTD_getErrorName(size)));
   record.resize(size);
   return record;
@@ -28,9 +30,9 @@ std::string decompress_record(std::string_view record) {
   const uint64_t size = ZSTD_getFrameContentSize(record.data(), record.size());
   if (size > kMaxContentSize) throw InvalidFile("a record has an invalid content size");
   std::string content(size, '\0');
-  if (ZSTD_decompress(content.data(), content.size(), record.data(), record.size()) != size) {
-    throw InvalidFile("a record is not a valid zstd frame");
-  }
+  const size_t written_size = ZSTD_decompress(content.data(), content.size(), record.data(), record.size());
+  if (ZSTD_getErrorCode(written_size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
+  if (written_size != size) throw InvalidFile("a record is not a valid zstd frame");
   return content;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/thread_start.h"
 #include "logging/log.h"
 #include "protocol/file_names.h"
 #include "protocol/random_id.h"
@@ -73,7 +74,7 @@ void CheckpointWriter::start_save(Propagation& propagation, const AttemptPlan& p
     term_writer.reset();
     state_writer.reset();
   };
-  background_sync_ = std::async(std::launch::async, std::move(sync_files));
+  background_sync_ = start_async_task(sync_files);
 }
 
 bool CheckpointWriter::is_saving() const {

@@ -83,6 +83,17 @@ void FileFetcher::read_records(const FileLocation& location, RecordRange range,
   throw FileUnavailable(fmt::format("no valid copy of {} is reachable{}", location.file.name, failures));
 }
 
+std::optional<Reservation> ReadAheadBudget::reserve_ranges(uint64_t range_bytes) {
+  Reservation reservation(budget_);
+  try {
+    // One more range covers the records that extend beyond theirs.
+    reservation.set_bytes((kParallelReadCount + 1) * range_bytes);
+  } catch (const LimitExceeded&) {
+    return std::nullopt;
+  }
+  return reservation;
+}
+
 void FileFetcher::read_records_in_parallel(const FileLocation& location, uint64_t range_bytes,
                                            const std::function<void(uint64_t byte_count)>& report_bytes,
                                            const std::function<void(std::string record)>& sink) const {

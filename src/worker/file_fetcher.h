@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/buffer.h"
 #include "engine/peers/communicator.h"
 #include "net/connection.h"
 #include "protocol/messages.h"
@@ -17,6 +18,19 @@ namespace paulimesh {
 // One connection carries about a third of a link's rate, so a file of this size is read on several.
 inline constexpr uint64_t kMinParallelReadBytes = 256 << 20;
 inline constexpr size_t kParallelReadCount = 3;
+
+// Limits the ranges that a worker's copies read ahead. No attempt's budget counts them, so they may take half of the
+// sixteenth that a worker keeps back. Thread-safe.
+class ReadAheadBudget {
+ public:
+  explicit ReadAheadBudget(uint64_t worker_memory_bytes) : budget_(worker_memory_bytes / 32) {}
+
+  // Returns nothing if there is no room for read_records_in_parallel with `range_bytes`.
+  std::optional<Reservation> reserve_ranges(uint64_t range_bytes);
+
+ private:
+  MemoryBudget budget_;
+};
 
 class FileUnavailable : public Interrupted {
  public:

@@ -34,6 +34,17 @@ TEST(FileFetcherTest, WaitsForABusyHolderButNotForAnAbsentFile) {
   EXPECT_THROW(std::ignore = fetcher.read_content(location), FileUnavailable);
 }
 
+TEST(FileFetcherTest, ConcurrentCopiesReadAheadOnlyWithinTheWorkersMemory) {
+  constexpr uint64_t kRangeBytes = 8 << 20;
+  EXPECT_FALSE(ReadAheadBudget(48 << 20).reserve_ranges(kRangeBytes));
+  ReadAheadBudget budget(uint64_t{3} << 29);
+  std::optional<Reservation> reservation = budget.reserve_ranges(kRangeBytes);
+  EXPECT_TRUE(reservation);
+  EXPECT_FALSE(budget.reserve_ranges(kRangeBytes));
+  reservation.reset();
+  EXPECT_TRUE(budget.reserve_ranges(kRangeBytes));
+}
+
 TEST(FileFetcherTest, LaterReadsTryAFailedHolderLast) {
   SimulatedFileSystem disk;
   FileStore store(disk);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "base/thread_start.h"
 #include "logging/log.h"
 #include "worker/file_fetcher.h"
 
@@ -23,7 +24,9 @@ constexpr std::chrono::microseconds kScrubIntervalPerFile{200};
 }  // namespace
 
 FileMaintainer::FileMaintainer(WorkerContext& context)
-    : context_(context), dispatcher_([this] { dispatch_orders(); }), scrubber_([this] { scrub_periodically(); }) {}
+    : context_(context),
+      dispatcher_([this] { run_service_loop([this] { dispatch_orders(); }); }),
+      scrubber_([this] { run_service_loop([this] { scrub_periodically(); }); }) {}
 
 FileMaintainer::~FileMaintainer() {
   set_orders({});
@@ -150,7 +153,9 @@ void FileMaintainer::copy_file(const FileLocation& location, const std::atomic<b
       const std::scoped_lock lock(mutex_);
       copied_bytes_[file.name] += byte_count;
     };
-    if (file.size >= kMinParallelReadBytes) {
+    const std::optional<Reservation> read_ahead =
+        file.size >= kMinParallelReadBytes ? read_ahead_budget_.reserve_ranges(kCopiedRangeBytes) : std::nullopt;
+    if (read_ahead) {
       fetcher.read_records_in_parallel(location, kCopiedRangeBytes, report_bytes,
                                        [&](const std::string& record) { writer->append_record(record); });
     } else {
@@ -205,7 +210,7 @@ void FileMaintainer::verify_file(const VerificationOrder& order) {
 }
 
 void FileMaintainer::scrub_periodically() {
-  while (true) {
+  while (!stopping_) {
     context_.store.scrub_files(stopping_);
     const auto interval = kScrubInterval + kScrubIntervalPerFile * std::ssize(context_.store.list_file_names());
     std::unique_lock lock(mutex_);

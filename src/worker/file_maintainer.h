@@ -9,6 +9,7 @@
 
 #include "net/thread_group.h"
 #include "protocol/messages.h"
+#include "worker/file_fetcher.h"
 #include "worker/worker_context.h"
 
 namespace paulimesh {
@@ -37,6 +38,7 @@ class FileMaintainer {
   void scrub_periodically();
 
   WorkerContext& context_;
+  ReadAheadBudget read_ahead_budget_{context_.settings.memory_bytes};
   std::mutex mutex_;
   std::condition_variable changed_;
   std::condition_variable stopped_;

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/thread_start.h"
+
 namespace paulimesh {
 namespace {
 
@@ -93,8 +95,10 @@ void read_slice_chunks(const FileFetcher& fetcher, const std::vector<FileSlice>&
     }
   };
   std::vector<std::jthread> readers;
+  readers.reserve(kMaxReaderCount);
   try {
-    while (readers.size() < std::min(slices.size(), kMaxReaderCount)) readers.emplace_back(read_slices);
+    while (readers.size() < std::min(slices.size(), kMaxReaderCount))
+      readers.push_back(start_attempt_thread<std::jthread>(read_slices));
     consume_chunks([&] {
       const std::optional<std::string> record = queue.pop_record();
       return record ? std::optional(decompress_record(*record)) : std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/thread_start.h"
+
 namespace paulimesh {
 namespace {
 
@@ -24,7 +26,7 @@ Worker::Worker(WorkerSettings settings, LeaderLink leader, const TlsContext* tls
           context_.settings.listen_address, tls,
           [this](Connection connection, const Frame& request) { handle_request(std::move(connection), request); }),
       file_maintainer_(context_),
-      garbage_collector_([this] { collect_garbage(); }) {}
+      garbage_collector_([this] { run_service_loop([this] { collect_garbage(); }); }) {}
 
 Worker::~Worker() {
   apply_desired_state({});
@@ -84,10 +86,10 @@ void Worker::collect_garbage() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     std::list<std::unique_ptr<Attempt>> ended_attempts;
-    for (auto& attempt : cancelled_attempts_) {
-      if (attempt->has_thread_ended()) ended_attempts.push_back(std::move(attempt));
+    for (auto next = cancelled_attempts_.begin(); next != cancelled_attempts_.end();) {
+      const auto attempt = next++;
+      if ((*attempt)->has_thread_ended()) ended_attempts.splice(ended_attempts.end(), cancelled_attempts_, attempt);
     }
-    cancelled_attempts_.remove(nullptr);
     lock.unlock();
     ended_attempts.clear();
     jobs_.remove_unused_jobs();

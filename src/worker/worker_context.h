@@ -5,6 +5,7 @@
 #include <string>
 
 #include "accuracy/correction/table_cache.h"
+#include "base/background_evictor.h"
 #include "base/memory_budget.h"
 #include "net/stream_router.h"
 #include "storage/file_store.h"
@@ -37,6 +38,7 @@ struct WorkerContext {
   const TlsContext* tls;
   FileStore& store;
   MemoryBudget memory{settings.memory_bytes};
+  BackgroundEvictor evictor{memory};
   MemoryArbiter arbiter{memory};
   correction::TableCache table_cache{memory};
   StreamRouter router{};

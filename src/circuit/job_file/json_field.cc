@@ -12,20 +12,50 @@
 namespace paulimesh {
 namespace {
 
-simdjson::dom::element parse_json(std::string_view text, std::string_view source_name,
-                                  simdjson::dom::document& document) {
-  check_input_size(text.size(), source_name);
-  text = remove_byte_order_mark(text);
-  simdjson::dom::parser parser;
-  simdjson::dom::element root;
-  simdjson::error_code error = parser.allocate(text.size(), kMaxJsonDepth + 1);
-  if (error == simdjson::SUCCESS) error = parser.parse_into_document(document, text.data(), text.size()).get(root);
-  if (error == simdjson::MEMALLOC) throw std::bad_alloc();
-  if (error != simdjson::SUCCESS) {
-    throw InvalidInput(
-        fmt::format("{}: {}", source_name, find_json_syntax_error(text).value_or(simdjson::error_message(error))));
+// Upper bounds on what simdjson writes of its blocks.
+struct WrittenBytes {
+  uint64_t parser_bytes = 0;    // A copy of the text, and the offset of each token.
+  uint64_t document_bytes = 0;  // The tape and the strings.
+};
+
+WrittenBytes count_written_bytes(std::string_view text) {
+  constexpr uint64_t kTapeWordBytes = 8;
+  constexpr uint64_t kStringOverheadBytes = 5;
+  constexpr uint64_t kPaddingBytes = 16 << 10;
+  uint64_t token_count = 0;
+  uint64_t document_bytes = kPaddingBytes;
+  bool is_in_scalar = false;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const bool was_in_scalar = std::exchange(is_in_scalar, false);
+    switch (text[index]) {
+      case ' ':
+      case '\t':
+      case '\n':
+      case '\r':
+        continue;
+      case ',':
+      case ':':
+        break;
+      case '[':
+      case ']':
+      case '{':
+      case '}':
+        document_bytes += kTapeWordBytes;
+        break;
+      case '"': {
+        const size_t start_index = ++index;
+        while (index < text.size() && text[index] != '"') index += text[index] == '\\' ? 2 : 1;
+        document_bytes += kTapeWordBytes + kStringOverheadBytes + index - start_index;
+        break;
+      }
+      default:
+        is_in_scalar = true;
+        if (was_in_scalar) continue;
+        document_bytes += 2 * kTapeWordBytes;
+    }
+    ++token_count;
   }
-  return root;
+  return {kPaddingBytes + text.size() + token_count * sizeof(uint32_t), document_bytes};
 }
 
 // simdjson's size() saturates at 2^24 - 1.
@@ -37,8 +67,35 @@ size_t count_elements(simdjson::dom::array array) {
 
 }  // namespace
 
+simdjson::dom::element JsonDocument::Storage::parse_text(std::string_view text, std::string_view source_name) {
+  check_input_size(text.size(), source_name);
+  text = remove_byte_order_mark(text);
+  const WrittenBytes written = count_written_bytes(text);
+  simdjson::dom::element root;
+  simdjson::error_code error = simdjson::SUCCESS;
+  {
+    charge.emplace(written.document_bytes);
+    const HeapCharge parser_charge(written.parser_bytes);
+    const UnmeteredScope unmetered_scope;
+    simdjson::dom::parser parser;
+    error = parser.allocate(text.size(), kMaxJsonDepth + 1);
+    if (error == simdjson::SUCCESS) error = parser.parse_into_document(document, text.data(), text.size()).get(root);
+  }
+  if (error == simdjson::MEMALLOC) throw std::bad_alloc();
+  if (error != simdjson::SUCCESS) {
+    throw InvalidInput(
+        fmt::format("{}: {}", source_name, find_json_syntax_error(text).value_or(simdjson::error_message(error))));
+  }
+  return root;
+}
+
+JsonDocument::Storage::~Storage() {
+  const UnmeteredScope unmetered_scope;
+  document = simdjson::dom::document();
+}
+
 JsonDocument::JsonDocument(std::string_view text, std::string_view source_name)
-    : root_(parse_json(text, source_name, document_), source_name) {}
+    : root_(storage_.parse_text(text, source_name), source_name) {}
 
 void JsonField::throw_error(std::string_view message) const {
   throw InvalidInput(fmt::format("{}: {}", format_location(), message));

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/heap_meter.h"
 #include "circuit/model/input_limits.h"
 
 namespace paulimesh {
@@ -112,7 +113,20 @@ class JsonDocument {
   [[nodiscard]] const JsonField& get_root() const { return root_; }
 
  private:
-  simdjson::dom::document document_;
+  // simdjson allocates for the densest text, about 15 times its size, so a heap meter counts only the written part.
+  struct Storage {
+    Storage() = default;
+    ~Storage();
+    Storage(const Storage&) = delete;
+    Storage& operator=(const Storage&) = delete;
+
+    simdjson::dom::element parse_text(std::string_view text, std::string_view source_name);
+
+    std::optional<HeapCharge> charge;
+    simdjson::dom::document document;
+  };
+
+  Storage storage_;
   JsonField root_;
 };
 

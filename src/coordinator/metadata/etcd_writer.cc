@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thread_start.h"
 #include "coordinator/metadata/records.h"
 #include "logging/log.h"
 
@@ -46,9 +47,7 @@ void EtcdWriter::pad_log() {
   excess_bytes_ -= kPaddingEntryCount * kMeanEntryBytes;
   std::vector<std::future<void>> results(kPaddingEntryCount);
   for (std::future<void>& result : results) {
-    result = std::async(std::launch::async, [this] {
-      etcd_.call_method("kv/deleterange", {{"key", convert_to_base64("absent")}});
-    });
+    result = start_async_task([this] { etcd_.call_method("kv/deleterange", {{"key", convert_to_base64("absent")}}); });
   }
   for (std::future<void>& result : results) result.get();
 }

@@ -46,6 +46,7 @@ bool has_damaged_trailer(std::string_view key, std::string_view stored_value) {
 // A frame has a checksum of its contents.
 bool is_zstd_frame(std::string_view bytes) {
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  if (!context) throw std::bad_alloc();
   std::string buffer(ZSTD_DStreamOutSize(), '\0');
   ZSTD_inBuffer input{bytes.data(), bytes.size(), 0};
   while (true) {

@@ -27,6 +27,7 @@ constexpr double kReportPollFactor = 1.3;
 
 std::string compress_text(std::string_view text) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!context) throw std::bad_alloc();
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::string bytes(ZSTD_compressBound(text.size()), '\0');
   const size_t size = ZSTD_compress2(context.get(), bytes.data(), bytes.size(), text.data(), text.size());

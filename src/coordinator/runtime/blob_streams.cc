@@ -57,7 +57,9 @@ void compress_text(const BlobStreams::TextSource& source, const TextSink& write_
 
 class Decompressor {
  public:
-  explicit Decompressor(const TextSink& sink) : sink_(sink) {}
+  explicit Decompressor(const TextSink& sink) : sink_(sink) {
+    if (!context_) throw std::bad_alloc();
+  }
 
   void add_bytes(std::string_view bytes) {
     // The library keeps the last byte of a frame unread until it has output all of the frame.

@@ -11,7 +11,7 @@ namespace {
 constexpr uint64_t kUsualParsingBytes = 64 << 20;
 constexpr uint64_t kConcurrentParsingBytes = 8 * kUsualParsingBytes;
 constexpr uint64_t kMaxJobBytes = uint64_t{2} << 30;
-// The JSON parser allocates for the densest text, and touches only what it needs.
+// The JSON parser needs this for the densest text.
 constexpr uint64_t kParserBytesPerTextByte = 15;
 constexpr uint64_t kDescriptionCacheBytes = 256 << 20;
 

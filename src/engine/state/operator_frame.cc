@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <algorithm>
 #include <array>
@@ -93,7 +94,9 @@ std::string decompress_frame(std::string_view compressed) {
   const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
   require_valid_frame(size <= kMaxFrameBytes, "zstd header");
   std::string bytes(size, '\0');
-  require_valid_frame(ZSTD_decompress(bytes.data(), size, compressed.data(), compressed.size()) == size, "zstd stream");
+  const size_t written_size = ZSTD_decompress(bytes.data(), size, compressed.data(), compressed.size());
+  if (ZSTD_getErrorCode(written_size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
+  require_valid_frame(written_size == size, "zstd stream");
   return bytes;
 }
 

@@ -1,4 +1,4 @@
-# Bug 1137: open, slow
+# Bug 1137: fixed, slow
 """Under `ulimit -v`, a job that outgrows its workers stays paused and blames a disk.
 
 Three workers with two threads start under an address space limit of 600 MiB, with the default `--memory`. The job

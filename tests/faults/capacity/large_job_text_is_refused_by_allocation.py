@@ -1,4 +1,4 @@
-# Bug 1143: open, slow
+# Bug 1143: fixed, slow
 """A worker refuses a job for 15 times the size of its text, although the parser touches only a part of that memory.
 
 The job has 200,000 gates and three terms. Its text has 7 MB without white space, and 18.5 MB with an indentation of 4.
