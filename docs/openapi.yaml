@@ -523,6 +523,9 @@ components:
       required: [repeat]
       properties:
         repeat: {type: integer}
+        cancelled_at:
+          type: number
+          description: The `finished_at` of a cancelled extension. Without it, that extension's `repeat` counts as a retry.
     Accuracy:
       type: object
       description: A request needs one field, and leaves the others as they are. `max_seconds` determines `max_terms`.

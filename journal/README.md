@@ -762,3 +762,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch
 - [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer
 - [1523](bug-1523-default-rule-for-long-strings.md): the default layer rule had larger errors for long strings
+- [1640](bug-1640-swapped-directory-is-called-outdated.md): `machine start` called the latest directory outdated after it had swapped paths with its original
+- [1641](bug-1641-live-coordinators-overwrite-backup.md): a backup imported the deletion of its job from a deleted cluster's coordinators
+- [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing
+- [1643](bug-1643-older-copy-takes-open-files.md): an older copy took the coordinators' open files after a move of the parent directory

@@ -13,7 +13,7 @@
 |---|---|
 | To etcd, after the unlink | After the commit and before the confirmation, the leader asks the supervisors whether their members' files are at their paths (`EtcdLinkCheck`). A majority has synced the write, so one of a linked majority has it. A local cluster has no supervisors, so its leader tests whether the segment at the path is the one that etcd has locked |
 | To etcd, between the copy and the unlink | No check can refuse those, since the files are linked. The supervisor keeps them open (`EtcdFileWatcher`), stops the member, and copies them back to their paths, unless a quorum has all its writes. The state file there names the id of the directory that has left, so a start with the new path imports them |
-| To the etcd of a local cluster, in that interval | Its coordinators keep the files open. `cluster up` or `cluster down` in the new directory copies them through `/proc`. Copying them back at once would let `rm -r` of a running cluster leave 200 MB behind |
+| To the etcd of a local cluster, in that interval | Its coordinators keep the files open. `cluster up` or `cluster down` in the new directory copies them through `/proc` ([bug 1641](bug-1641-live-coordinators-overwrite-backup.md)). Copying them back at once would let `rm -r` of a running cluster leave 200 MB behind |
 | To a worker's file, in that interval | The worker keeps its latest files open (`RecentFiles`): 4,096, or a sixteenth of its descriptor limit. If its directory has also lost `_disk-id`, it writes them again at their path |
 | To a worker's file, after the unlink | After the sync of the directory, the worker opens the file by its path, and compares its size and modification time with those of the one that it wrote |
 | To a worker's file, in the directory that it has created again | The start with the new path imports them. This was a manual step |

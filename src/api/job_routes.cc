@@ -121,7 +121,8 @@ HttpResponse handle_resume(RouteContext& context) {
 
 HttpResponse handle_extend(RouteContext& context) {
   const int64_t repeat = context.arguments.get_integer("repeat", 1, kMaxRepeat);
-  return make_json_response(extend_job(context.leader, context.principal, context.id, repeat));
+  return make_json_response(
+      extend_job(context.leader, context.principal, context.id, repeat, context.arguments.find_number("cancelled_at")));
 }
 
 HttpResponse handle_refine(RouteContext& context) {
@@ -226,7 +227,7 @@ std::vector<Route> list_job_routes() {
        {"point", "largest", "format", "previous", "previous_index"}},
       {"POST", "/v1/jobs/{id}/cancel", Access::kUser, handle_cancel},
       {"POST", "/v1/jobs/{id}/resume", Access::kUser, handle_resume, {"partition_capacity", "from_start"}},
-      {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat"}},
+      {"POST", "/v1/jobs/{id}/extend", Access::kUser, handle_extend, {"repeat", "cancelled_at"}},
       {"POST",
        "/v1/jobs/{id}/refine",
        Access::kUser,

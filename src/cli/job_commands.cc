@@ -34,14 +34,15 @@ Json request_resumption(ClusterClient& client, const std::string& job_id, const 
   }
 }
 
-// The leader takes the count of a cancelled extension for a retry of that, unless the cancellation came first.
-Json request_extension(ClusterClient& client, const std::string& job_id, const Json& body) {
+// Without `cancelled_at`, the leader takes the count of a cancelled extension for a retry. Releases before 0.9.0 refuse
+// that field, so only a second request has it.
+Json request_extension(ClusterClient& client, const std::string& job_id, Json body) {
   const std::string path = format_job_path(job_id);
   const Json earlier_status = client.call_route("GET", path);
   Json status = client.call_route("POST", path + "/extend", body.dump());
-  const bool is_unchanged = status.at("state") == "cancelled" && earlier_status.at("state") == "cancelled" &&
-                            status.at("finished_at") == earlier_status.at("finished_at");
-  return is_unchanged ? client.call_route("POST", path + "/resume", "{}") : status;
+  if (status.at("state") != "cancelled" || earlier_status.at("state") != "cancelled") return status;
+  body["cancelled_at"] = earlier_status.at("finished_at");
+  return client.call_route("POST", path + "/extend", body.dump());
 }
 
 Json send_job_request(ClusterClient& client, const std::string& name, const std::string& job_id, const Json& body) {

@@ -121,7 +121,9 @@ void import_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_
     std::filesystem::create_symlink(descriptor_path, link_directory / "member" / name);
   }
   const EtcdDiskContents deleted = read_disk_contents(link_directory);
-  if (!deleted.position.is_empty() && includes_disk(deleted, read_disk_contents(data_directory)))
+  const EtcdDiskContents present = read_disk_contents(data_directory);
+  if (!deleted.position.is_empty() && includes_disk(deleted, present) &&
+      (deleted.position > present.position || !present.database.is_complete || present.database.damage))
     copy_member_data(link_directory, data_directory);
   std::filesystem::remove_all(link_directory);
 }

@@ -2,7 +2,7 @@
 
 // A move of a local cluster's directory to another file system deletes the writes since its copy. Such a cluster has no
 // supervisors, and etcd exits soon afterwards. So the coordinators keep its files open, until `cluster up` or
-// `cluster down` in the new directory has copied them. retained_etcd_files.h covers a crash before that.
+// `cluster down` in any copy has stored them in the retention directory of retained_etcd_files.h.
 
 #include <sys/types.h>
 
@@ -27,7 +27,7 @@ bool holds_deleted_cluster_directory(pid_t pid, const std::filesystem::path& clu
 bool holds_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory);
 
 // Replaces the data in `data_directory` by the deleted files of `previous_directory` that the process `pid` holds, if
-// those have all its writes. Their member must have exited. Throws std::system_error.
+// those have all its writes and more. Their member must have exited. Throws std::system_error.
 void import_deleted_etcd_files(pid_t pid, const std::filesystem::path& previous_directory,
                                const std::filesystem::path& data_directory);
 

@@ -77,6 +77,11 @@ std::vector<std::filesystem::path> DirectoryLineage::list_later_directories() co
   return paths;
 }
 
+bool DirectoryLineage::is_later_start(const std::filesystem::path& original) const {
+  const auto entry = start_numbers_.find(original);
+  return entry == start_numbers_.end() || entry->second > data_start_number_;
+}
+
 void DirectoryLineage::record_start(const std::vector<std::filesystem::path>& others) {
   uint64_t max_number = 0;
   nlohmann::json numbers;

@@ -17,6 +17,9 @@ class DirectoryLineage {
   // Returns the other directories that may have started after the data of this one was written, the latest first.
   [[nodiscard]] std::vector<std::filesystem::path> list_later_directories() const;
 
+  // Returns whether the data of a start in `original` may be later than this directory's, whatever its path is now.
+  [[nodiscard]] bool is_later_start(const std::filesystem::path& original) const;
+
   // Stores that this directory is the latest, in itself and in the given `others`.
   void record_start(const std::vector<std::filesystem::path>& others);
 

@@ -105,9 +105,36 @@ bool has_moved_processes(const Json& entries, const std::filesystem::path& direc
   });
 }
 
-// Returns that of the directory in which the processes of `document` were started.
-RetentionDirectory get_retention_directory(const Json& document) {
+// It replaces the retention directory if that cannot be written.
+RetentionDirectory get_inner_retention_directory(const Json& document, const std::filesystem::path& directory) {
+  return {directory / "previous", document.at("etcd_endpoints").at(0)};
+}
+
+// Returns that of the directory in which the processes of `document`, which is in `directory`, were started.
+RetentionDirectory get_retention_directory(const Json& document, const std::filesystem::path& directory) {
+  if (get_inner_retention_directory(document, directory).is_present())
+    return get_inner_retention_directory(document, directory);
   return {get_cluster_directory(document.at("processes").at(0)), document.at("etcd_endpoints").at(0)};
+}
+
+// Stores the deleted files of etcd that the coordinators keep open, which would be lost at their stop.
+void retain_open_files(const Json& document, const std::filesystem::path& directory,
+                       const RetentionDirectory& retention) {
+  const Json& entries = document.at("processes");
+  for (const Json& entry : has_moved_processes(entries, directory) ? entries : Json::array()) {
+    if (get_cluster_directory(entry) == std::filesystem::canonical(directory)) continue;
+    const std::string previous_path = entry.at("data_directory");
+    const auto holder = std::find_if(entries.begin(), entries.end(), [&](const Json& other) {
+      return entry.at("role") == kEtcdRole && other.at("role") == kCoordinatorRole &&
+             get_process_state(parse_process_handle(other)) <= ProcessState::kStopped &&
+             holds_deleted_etcd_files(other.at("pid"), previous_path);
+    });
+    if (holder == entries.end()) continue;
+    terminate_processes({parse_process_handle(entry)}, {});
+    retention.record_deletion();
+    import_deleted_etcd_files(holder->at("pid"), previous_path,
+                              retention.get_path() / entry.at("name").get<std::string>());
+  }
 }
 
 // After a move to another file system, it also copies the later writes from the previous path and its retention
@@ -117,25 +144,15 @@ RetentionDirectory get_retention_directory(const Json& document) {
 bool stop_and_import_writes(const Json& document, const std::filesystem::path& directory) {
   const Json& entries = document.at("processes");
   const auto get_previous_path = [](const Json& entry) { return entry.at("data_directory").get<std::string>(); };
-  bool was_deleted = false;
-  for (const Json& entry : has_moved_processes(entries, directory) ? entries : Json::array()) {
-    if (get_cluster_directory(entry) == std::filesystem::canonical(directory)) continue;
-    const auto holder = std::find_if(entries.begin(), entries.end(), [&](const Json& other) {
-      return entry.at("role") == kEtcdRole && other.at("role") == kCoordinatorRole &&
-             get_process_state(parse_process_handle(other)) <= ProcessState::kStopped &&
-             holds_deleted_etcd_files(other.at("pid"), get_previous_path(entry));
-    });
-    if (holder == entries.end()) continue;
-    was_deleted = true;
-    terminate_processes({parse_process_handle(entry)}, {});
-    import_deleted_etcd_files(holder->at("pid"), get_previous_path(entry),
-                              directory / entry.at("name").get<std::string>());
+  try {
+    retain_open_files(document, directory, get_retention_directory(document, directory));
+  } catch (const std::system_error&) {
+    retain_open_files(document, directory, get_inner_retention_directory(document, directory));
   }
   stop_processes(entries);
-  const RetentionDirectory retention = get_retention_directory(document);
+  const RetentionDirectory retention = get_retention_directory(document, directory);
   const bool has_retained_files = retention.is_original_deleted();
-  was_deleted |= has_retained_files;
-  for (const Json& entry : was_deleted ? entries : Json::array()) {
+  for (const Json& entry : has_retained_files ? entries : Json::array()) {
     const std::filesystem::path source = std::filesystem::path(get_previous_path(entry)) / "files";
     if (std::filesystem::exists(source))
       copy_missing_files(source, directory / entry.at("name").get<std::string>() / "files");
@@ -195,16 +212,16 @@ class LocalCluster {
     layout_.apply_options(options, directory);
     // Running daemons would keep the coordinators' previous URLs, or the directory's previous path.
     const bool needs_stop = changes_api_port || has_moved_processes(previous_processes, directory) ||
-                            (!document.is_null() && get_retention_directory(document).is_original_deleted());
+                            (!document.is_null() && get_retention_directory(document, directory).is_original_deleted());
     if (needs_stop && !stop_and_import_writes(document, directory)) {
       throw InvalidInput(fmt::format(
           "--directory: {0} is an outdated copy of a cluster that was deleted while it ran, and whose later writes in "
           "{1} have jobs, results or changes of tokens that it lacks, but lack jobs that it has. To continue with "
           "those writes, delete "
           "{0}/etcd-*/member. To give them up, delete {1}",
-          directory.string(), get_retention_directory(document).get_path().string()));
+          directory.string(), get_retention_directory(document, directory).get_path().string()));
     }
-    if (needs_stop) get_retention_directory(document).release_imported_links(directory);
+    if (needs_stop) get_retention_directory(document, directory).release_imported_links(directory);
     reset_copy_sentinel(directory);
 
     const CredentialStore credentials(directory / "credentials");

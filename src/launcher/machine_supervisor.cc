@@ -313,13 +313,20 @@ void compare_with_other_directory(const MachineConfig& machine, const std::files
 void check_copy_is_current(const MachineConfig& machine) {
   const Json entries = read_state(machine).at("processes");
   if (entries.empty()) return;
-  const std::filesystem::path original =
-      std::filesystem::path(entries[0].at("data_directory").get<std::string>()).parent_path();
-  DirectoryLineage lineage(machine.get_directory(), original);
+  const auto get_original = [](const Json& processes) {
+    return std::filesystem::path(processes.at(0).at("data_directory").get<std::string>()).parent_path();
+  };
+  DirectoryLineage lineage(machine.get_directory(), get_original(entries));
   const std::vector<std::filesystem::path> later_directories = lineage.list_later_directories();
   if (later_directories.empty()) return;
   const auto is_related = [&](const std::filesystem::path& other) { return is_related_directory(machine, other); };
-  if (const auto latest = std::ranges::find_if(later_directories, is_related); latest != later_directories.end())
+  // The path of a later start may now have the data of an earlier one.
+  const auto has_later_data = [&](const std::filesystem::path& other) {
+    if (!is_related(other)) return false;
+    const Json processes = read_optional_state(other).value("processes", Json::array());
+    return processes.empty() || lineage.is_later_start(get_original(processes));
+  };
+  if (const auto latest = std::ranges::find_if(later_directories, has_later_data); latest != later_directories.end())
     compare_with_other_directory(machine, *latest);
   std::vector<std::filesystem::path> others = lineage.list_other_directories();
   std::erase_if(others, std::not_fn(is_related));

@@ -148,6 +148,14 @@ void RetentionDirectory::update_links(const std::map<std::string, EtcdFileWatche
   for (const std::filesystem::path& path : changed_directories) sync_path(path);
 }
 
+void RetentionDirectory::record_deletion() const {
+  create_synced_directory(path_.parent_path());
+  check_result(mkdir(path_.c_str(), 0700) == 0 || errno == EEXIST ? 0 : -1, "create", path_);
+  std::filesystem::remove(path_ / kSentinelName);
+  sync_path(path_);
+  sync_path(path_.parent_path());
+}
+
 bool RetentionDirectory::is_original_deleted() const {
   struct stat status {};
   if (stat((path_ / kSentinelName).c_str(), &status) == 0) return status.st_nlink == 1;
@@ -189,7 +197,8 @@ bool RetentionDirectory::import_later_writes(const std::filesystem::path& copy_d
 
 void RetentionDirectory::release_imported_links(const std::filesystem::path& copy_directory) const {
   if (!is_original_deleted()) return;
-  if (std::error_code error; std::filesystem::equivalent(copy_directory, cluster_directory_, error)) {
+  if (std::error_code error;
+      std::filesystem::equivalent(copy_directory, cluster_directory_, error) || path_.parent_path() == copy_directory) {
     remove_directory();
     return;
   }

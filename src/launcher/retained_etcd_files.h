@@ -46,6 +46,8 @@ class RetentionDirectory {
   // Creates the directory if necessary. `watchers` are those of the etcd members, by name.
   void update_links(const std::map<std::string, EtcdFileWatcher*>& watchers);
 
+  // Creates the directory if necessary, and marks its cluster directory as deleted.
+  void record_deletion() const;
   // Returns whether the directory is present, and the cluster directory of its files has been deleted.
   [[nodiscard]] bool is_original_deleted() const;
   // Removes the directory if its files are in `cluster_directory`, or in another one that has lost its path to that.
@@ -58,7 +60,8 @@ class RetentionDirectory {
                                          const std::vector<std::string>& names) const;
 
   // Call it before a start in `copy_directory`, after the import. Only a copy that has the original's path replaces the
-  // original, and removes the retention directory. Any other may be a backup, beside a copy that needs the writes too.
+  // original, and removes the retention directory, as does one that contains it. Any other may be a backup, beside a
+  // copy that needs the writes too.
   void release_imported_links(const std::filesystem::path& copy_directory) const;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }

@@ -295,7 +295,7 @@ TEST(LayerRuleTest, RemovedTermsYieldToTheIndexCeiling) {
   const uint64_t peak_count = cluster.get_worker().get_statistics().peak_stored_term_count;
   for (const uint32_t worker_count : {1, 2}) {
     ThreadClusterOptions options = make_cluster_options(worker_count);
-    options.engine.index_ceiling = (worker_count == 1 ? 13 : 8) * peak_count / 10;
+    options.engine.index_ceiling = (worker_count == 1 ? 118 : 66) * peak_count / 100;
     EXPECT_EQ(run_program(program, options), expected);
   }
 }

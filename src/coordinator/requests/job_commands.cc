@@ -127,7 +127,7 @@ JobEntry& get_unchanged_job(ClusterState& state, const Principal& principal, con
 // that the edit sets, if it changes that.
 JobStatus restart_with_text(Leader& leader, const Principal& principal, const JobRecord& observed,
                             const TextEdit& edit_text, bool from_start,
-                            const std::optional<AccuracySettings>& refined = std::nullopt) {
+                            const std::optional<AccuracySettings>& refined = std::nullopt, bool is_extension = false) {
   if (observed.result && observed.previous.size() >= kMaxPreviousResultCount) {
     throw_conflict(observed, fmt::format("it has the limit of {} previous results; submit its job file again",
                                          kMaxPreviousResultCount));
@@ -155,7 +155,7 @@ JobStatus restart_with_text(Leader& leader, const Principal& principal, const Jo
   updated.settings = settings;
   if (refined) ++updated.refinement_count;
   if (input) updated.input = add_blob(*state, *input);
-  restart_job(*state, std::move(updated), from_start);
+  restart_job(*state, std::move(updated), from_start, is_extension);
   return commit_job(state, job);
 }
 
@@ -303,12 +303,17 @@ JobStatus resume_job(Leader& leader, const Principal& principal, const std::stri
   return restart_with_text(leader, principal, record, partition_capacity ? set_capacity : nullptr, from_start);
 }
 
-JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat) {
+JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat,
+                     std::optional<double> cancelled_at) {
   JobRecord record;
   {
     auto state = leader.get_shared_state().lock_as_leader();
     const JobEntry& job = get_accessible_job(*state, principal, job_id);
-    if (has_restarted(job.record) && job.record.settings.repeat == repeat) return commit_job(state, job);
+    // A request that names the cancellation is no retry of the one before that.
+    const bool follows_cancellation =
+        job.record.state == JobState::kCancelled && cancelled_at && cancelled_at == job.record.finished_at;
+    if (has_restarted(job.record) && job.record.settings.repeat == repeat && !follows_cancellation)
+      return commit_job(state, job);
     record = job.record;
   }
   // After a cancelled extension, the next one starts from the previous result.
@@ -321,7 +326,7 @@ JobStatus extend_job(Leader& leader, const Principal& principal, const std::stri
     throw InvalidInput(fmt::format("repeat: expected more than the job's {}, got {}", base.settings.repeat, repeat));
   }
   const TextEdit extend_text = [&](std::string_view text) { return set_repeat(text, repeat); };
-  return restart_with_text(leader, principal, record, extend_text, false);
+  return restart_with_text(leader, principal, record, extend_text, false, std::nullopt, true);
 }
 
 JobStatus refine_job(Leader& leader, const Principal& principal, const std::string& job_id,

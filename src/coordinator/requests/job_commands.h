@@ -27,7 +27,8 @@ JobStatus submit_job(Leader& leader, const Submission& submission);
 JobStatus cancel_job(Leader& leader, const Principal& principal, const std::string& job_id);
 JobStatus resume_job(Leader& leader, const Principal& principal, const std::string& job_id,
                      std::optional<uint64_t> partition_capacity, bool from_start);
-JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat);
+JobStatus extend_job(Leader& leader, const Principal& principal, const std::string& job_id, uint64_t repeat,
+                     std::optional<double> cancelled_at);
 JobStatus refine_job(Leader& leader, const Principal& principal, const std::string& job_id,
                      const RefinementRequest& request);
 JobStatus set_job_priority(Leader& leader, const Principal& principal, const std::string& job_id, int32_t priority);

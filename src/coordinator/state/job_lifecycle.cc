@@ -250,10 +250,10 @@ void remove_lost_results(ClusterState& state, JobRecord& record) {
   if (list_blobs(updated).size() < list_blobs(record).size()) replace_record(state, record, std::move(updated));
 }
 
-void restart_job(ClusterState& state, JobRecord updated, bool from_start) {
+void restart_job(ClusterState& state, JobRecord updated, bool from_start, bool is_extension) {
   JobRecord& record = state.jobs.at(updated.id).record;
   const bool was_active = is_active(record.state);
-  const bool recomputes_same_job = updated.settings.repeat == record.settings.repeat;
+  const bool recomputes_same_job = !is_extension && updated.settings.repeat == record.settings.repeat;
   const std::vector<uint32_t> discarded_runs =
       from_start ? list_discarded_runs(state, record) : find_lost_data(state, record).run_indices;
   deactivate_job(state, record.id);

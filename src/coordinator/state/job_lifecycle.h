@@ -40,8 +40,8 @@ ActiveJob& add_job(ClusterState& state, JobRecord record);
 void remove_lost_results(ClusterState& state, JobRecord& record);
 // Makes the job active with a new revision. Runs whose checkpoints are lost start from layer 0, and with `from_start`
 // all unfinished ones. A job of another arithmetic version, or with a first or lower partition capacity, is recomputed.
-// The result that it had stays; see previous_result.h.
-void restart_job(ClusterState& state, JobRecord updated, bool from_start = false);
+// The result that it had stays; see previous_result.h. An extension also keeps lost ones.
+void restart_job(ClusterState& state, JobRecord updated, bool from_start = false, bool is_extension = false);
 // Sets the final state, which `error` explains. `result` is a new blob.
 void finish_job(ClusterState& state, ActiveJob& job, JobState final_state, nlohmann::json error,
                 const std::optional<StagedBlob>& result = {});
