@@ -26,7 +26,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as root:
         expected_points |= client.compute_results([build_job(2)])
         delete_directory(directory, ())
         for path in parent.glob("*.retained-*"):
-            assert wait_until(lambda: shutil.rmtree(path, ignore_errors=True) or not path.exists(), 10)
+            assert wait_until(lambda path=path: shutil.rmtree(path, ignore_errors=True) or not path.exists(), 10)
         if not IS_CONTROL:
             run_cluster_command("down", older_directory)
         start = run_binary("cluster", "up", "--directory", new_parent / "local")
