@@ -13,6 +13,10 @@
   - A daemon maps a reserve of up to 16 MiB. A failed allocation of at most 16 KiB outside of runs and parses releases a
     part, and runs fail until it is mapped again. That covers the service threads, and destructors, without a handler
     around each allocation.
-- **Tests:** `AddressSpaceDeathTest`, `StripeChannelDeathTest`, and the slow `address_space_limit_pauses_job_for_disk.py`.
+- **A first version** let allocations of up to 1 MiB, and so stripes, use the reserve, and restarted no loop. It refused 15
+  jobs under limits of 300 to 600 MiB, but in one other run a worker went down, and its log was not kept. The scrubber's
+  unhandled allocation is the likely cause. The final version refused all three jobs of the script.
+- **Tests:** `AddressSpaceDeathTest`, `ServiceLoopTest`, `StripeChannelDeathTest`, and the slow
+  `address_space_limit_pauses_job_for_disk.py`.
 - **Cost:** Under an address space limit, a daemon has up to 16 MiB less for runs. Without one, none.
 - **Limit:** A service thread that needs more than the reserve can still end its daemon.

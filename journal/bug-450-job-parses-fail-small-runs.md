@@ -15,4 +15,4 @@
   of 4,500 points, it failed with CI's message in 5 of 6 runs before, within a step in the sixth, and in none of 16 after.
 - **Cost:** A repeated parse fetches the job again. Where memory stays taken, the restart comes up to 10 s later.
 - **Limit:** A parse that needs over half of the memory, or finds no room for 10 s, still ends its attempt. The leader
-  then reserves more for it.
+  then reserves more for it. Bug 1143 has since lowered what a parse is charged, but the limit remains.
