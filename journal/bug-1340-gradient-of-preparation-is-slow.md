@@ -16,13 +16,23 @@ Processor seconds of single runs on a loaded machine:
 | One cluster of 10 qubits, 30 rotations, 155,728 terms | 0.4 | 12.7 | 12.1 |
 | 12x12 Ising, 144 rotations, 20 observables of about 13 terms | 0.09 | 2.6 | 2.7 |
 
+## Commutators and batches
+
+Each run of 0.8.0 prepared all shifted states from the start, and built 64 MiB of them before it found that they exceed that limit. The fix of
+[bug 1300](bug-1300-gradient-truncates-large-preparation.md) needs none for products and shallow networks, and holds one batch otherwise.
+Processor seconds and resident MiB of single runs on a loaded machine; a star marks a truncated preparation:
+
+| Gradient | 0.8.0 | After |
+|---|---|---|
+| 10x10 Ising, 200 rotations of single qubits, 115,389 terms | 0.78; 36 | 0.53; 23 |
+| 12x12 Ising, 144 rotations, 20 observables of 13 terms | 3.1; 33 | 0.12; 17 |
+| 6x6 Hubbard, two layers of Givens rotations | 0.66; 45 | 0.20; 18 |
+| 6x6 Hubbard, six layers | 1.7; 118 * | 2.1; 21 |
+| 12x12 Hubbard, two layers | 0.43; 77 * | 0.59; 27 |
+| 12x12 Hubbard, four layers | 0.91; 88 * | 2.7; 34 |
+| One cluster of 10 qubits, 57 rotations, 33,476 terms | 4.5; 19 | 4.9; 18 |
+
 ## The cost that remains
 
-The values are exact where 0.7.0 truncated the preparation, so the fix of bug 248 stays.
-
-- In one large cluster, every string is in every light cone, and each evaluation sums over the state vector. One backward pass over that
-  vector would give all derivatives.
-- Each run prepares all shifted states from the start, which is quadratic in the rotations. In the last row, 60% of the time is the
-  sines and cosines of the same angles.
-- A run builds up to 64 MiB of shifted states before it finds that they exceed that limit. So `run --memory 48M` refuses a 12x12 Hubbard
-  gradient with Givens rotations that 0.7.0 computed in 17 MiB.
+In one large cluster, every string is in every light cone, and each evaluation sums over the state vector. One backward pass over that
+vector would give all derivatives. A job with error bars still holds up to 64 MiB of shifted states.

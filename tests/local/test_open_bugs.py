@@ -32,15 +32,15 @@ def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(run_job):
 
 
 @mark_open_bug(1300)
-def test_gradient_changes_no_value_if_a_shifted_state_has_no_efficient_form(run_job):
-    """A quarter turn of the first gate joins 12 qubits in one cluster."""
-    gates = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(2, 14)), "parameter": "a"}]
-    gates += [{"pauli": "X2", "angle": 0.3}, {"pauli": "Z0 Z1", "angle": 0.5}]
+def test_gradient_changes_no_value_if_a_rotation_has_no_short_commutator_and_no_shifted_state(run_job):
+    """A quarter turn of the first gate joins 18 qubits in one cluster, and its propagated generator has 2^18 terms."""
+    gates = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(2, 20)), "parameter": "a"}]
+    gates += [{"pauli": f"X{qubit}", "angle": 0.3} for qubit in range(2, 20)] + [{"pauli": "Z0 Z1", "angle": 0.5}]
     job = {
-        "qubits": 14,
+        "qubits": 20,
         "prepare": {"gates": gates},
         "circuit": {"gates": [{"pauli": "X1", "angle": 0.1}]},
-        "initial_states": ["+0" + "+" * 12],
+        "initial_states": ["+0" + "+" * 18],
         "observable": [{"pauli": "Y0", "coefficient": 1}],
         "parameters": [{"a": 0}],
         "truncation": {"cutoff": 0, "max_weight": 1},

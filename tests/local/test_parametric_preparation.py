@@ -145,3 +145,48 @@ def test_bar_covers_the_derivative_of_a_parity_by_a_preparation_angle(
     }
     (point,) = run_job(job)["points"]
     assert abs(point["gradients"][0]["a"] - np.cos(total_angle)) <= point["gradient_errors"][0]["a"] <= 0.03
+
+
+@pytest.mark.parametrize("rotated_qubit_count", [1, 12])
+def test_gradient_changes_no_value_if_a_shifted_state_has_no_efficient_form(
+    run_job: RunJob, rotated_qubit_count: int
+) -> None:
+    """A quarter turn of the first gate joins 12 qubits in one cluster (bug 1300)."""
+    gates: list[Job] = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(2, 14)), "parameter": "a"}]
+    gates += [{"pauli": f"X{2 + index}", "angle": 0.3} for index in range(rotated_qubit_count)]
+    job = {
+        "qubits": 14,
+        "prepare": {"gates": [*gates, {"pauli": "Z0 Z1", "angle": 0.5}]},
+        "circuit": {"gates": [{"pauli": "X1", "angle": 0.1}]},
+        "initial_states": ["+0+" + "0" * 11],
+        "observable": [{"pauli": "Y0", "coefficient": 1}, {"pauli": "Y2", "coefficient": 1}],
+        "parameters": [{"a": 0}],
+        "truncation": {"cutoff": 0, "max_weight": 1},
+        "gradient": True,
+    }
+    (point,) = run_job(job)["points"]
+    assert point["values"][0][0] == pytest.approx(np.sin(0.5), abs=1e-12)
+    assert point["gradients"][0]["a"] == pytest.approx(np.cos(0.3), abs=1e-12)
+
+
+def test_gradient_of_a_deep_givens_network_is_exact_in_little_memory(run_job: RunJob) -> None:
+    """All shifted states together exceed 64 MiB (bugs 1300 and 1340)."""
+    qubit_count = 64
+    gates = [
+        {"pauli": f"{letters[0]}{qubit} {letters[1]}{qubit + 1}", "parameter": "abc"[qubit % 3], "scale": scale}
+        for layer in range(8)
+        for qubit in range(layer % 2, qubit_count - 1, 2)
+        for letters, scale in (("XY", 1), ("YX", -1))
+    ]
+    job = {
+        "qubits": qubit_count,
+        "prepare": {"gates": gates},
+        "circuit": {"gates": [{"pauli": "X30", "angle": 0.1}]},
+        "initial_states": ["01" * (qubit_count // 2)],
+        "observable": [{"pauli": "Z30", "coefficient": 1}],
+        "parameters": [PARAMETER_POINT],
+        "truncation": {"cutoff": 0, "max_weight": 1},
+    }
+    (point,) = run_job(job | {"gradient": True}, "--memory", "48M")["points"]
+    assert get_final_values(point) == pytest.approx(get_final_values(run_job(job)["points"][0]), abs=1e-12)
+    assert [point["gradients"][0]["a"]] == pytest.approx(compute_difference_quotients(run_job, job, "a"), abs=1e-6)

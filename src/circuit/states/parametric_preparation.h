@@ -17,16 +17,31 @@ using PreparedStates = std::vector<std::shared_ptr<const PreparedState>>;
 inline constexpr std::array kStateForms = {StateForm::kTables, StateForm::kCompact};
 
 // The derivative of a value by the angle of a rotation is half the difference of its values with that angle shifted by
-// pi/2 and by -pi/2.
+// pi/2 and by -pi/2. The derivative of the state and its negative (commutator_state.h) can replace those two states.
 struct ShiftedStates {
   // Returns false only if `string` has equal values in the two shifted states of `rotation`.
   [[nodiscard]] bool may_have_derivative(const PauliString& string, size_t rotation) const;
+  // Returns the entries of `states` for `rotation`, and prepares them if they are null. If the rotation has a
+  // commutator, it returns only the first half, whose values are the derivatives.
+  [[nodiscard]] PreparedStates load_states(size_t rotation) const;
 
   std::vector<std::vector<ParameterTerm>> parameter_terms;  // Of each rotation that has any.
   // For each of those: the union of the X bits and of the Z bits of all strings into which the later rotations can
   // turn its generator.
   std::vector<PauliString> light_cones;
-  PreparedStates states;  // [rotation][0 for pi/2, 1 for -pi/2][initial state]
+  // [rotation][0 for pi/2, 1 for -pi/2][initial state]. With ShiftedStateStorage::kOnDemand, only those of commutators
+  // are not null.
+  PreparedStates states;
+  std::vector<bool> has_commutator;      // [rotation]
+  std::vector<size_t> rotation_indices;  // [rotation]: its index in `bound_rotations`.
+  std::vector<Rotation> bound_rotations;
+  std::vector<InitialState> initial_states;
+  uint32_t qubit_count = 0;
+};
+
+enum class ShiftedStateStorage : uint8_t {
+  kResident,  // Error bars evaluate the states in every step.
+  kOnDemand,
 };
 
 // A unitary `prepare` whose parameters vary. Its gates are also the first layers of Job::circuit, for the points whose
@@ -51,10 +66,11 @@ std::optional<std::vector<Rotation>> bind_parameters(std::span<const Rotation> r
 PreparedStates prepare_states(std::span<const InitialState> states, std::span<const Rotation> rotations,
                               std::span<const StateForm> forms, uint32_t qubit_count);
 
-// Returns null unless all shifted states have an efficient form, and together are within the same limits.
-// `bound_rotations` are those of `preparation` at one parameter point.
+// Returns null if some rotation has neither a commutator nor shifted states within the limits on bytes and operations.
+// `bound_rotations` are those of `preparation` at one parameter point, and `point_states` are the states after them.
 std::shared_ptr<const ShiftedStates> prepare_shifted_states(const ParametricPreparation& preparation,
                                                             std::vector<Rotation> bound_rotations,
-                                                            uint32_t qubit_count);
+                                                            const PreparedStates& point_states,
+                                                            ShiftedStateStorage storage, uint32_t qubit_count);
 
 }  // namespace paulimesh

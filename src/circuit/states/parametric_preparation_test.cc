@@ -14,7 +14,9 @@ TEST(ParametricPreparationTest, OnlyStringsInTheLightConeOfARotationHaveADerivat
                            {{{0, Pauli::kX}, {1, Pauli::kZ}}, 0.4, {}},
                            {{{1, Pauli::kZ}, {2, Pauli::kZ}}, 0.5, {{0, 1}}},
                            {{{2, Pauli::kX}, {3, Pauli::kY}}, 0.6, {}}};
-  const auto shifted = prepare_shifted_states(preparation, preparation.rotations, kQubitCount);
+  const PreparedStates states = prepare_states(preparation.states, preparation.rotations, kStateForms, kQubitCount);
+  const auto shifted =
+      prepare_shifted_states(preparation, preparation.rotations, states, ShiftedStateStorage::kResident, kQubitCount);
   ASSERT_NE(shifted, nullptr);
   for (size_t rotation = 0; rotation < 2; ++rotation) {
     size_t skipped_count = 0;

@@ -60,7 +60,8 @@ void prepare_point_states(const ParametricPreparation& preparation, size_t point
   PreparedStates states = prepare_states(preparation.states, *rotations, forms, job.qubit_count);
   if (states.empty()) return;
   if (job.gradient) {
-    job.shifted_states = prepare_shifted_states(preparation, *rotations, job.qubit_count);
+    const auto storage = job.computes_corrections ? ShiftedStateStorage::kResident : ShiftedStateStorage::kOnDemand;
+    job.shifted_states = prepare_shifted_states(preparation, *rotations, states, storage, job.qubit_count);
     if (!job.shifted_states) return;
   }
   job.prepared_states = std::move(states);
