@@ -1,7 +1,7 @@
-# Journal
+#Journal
 
-Each entry records a problem, the options that were tried with their figures, and the outcome. Entries describe the code of their
-time; the [manual](../README.md#manual) describes the present one. The index has [decisions](#decisions),
+Each entry records a problem, the options that were tried with their figures,
+    and the outcome.Entries describe the code of their time; the [manual](../README.md#manual) describes the present one. The index has [decisions](#decisions),
 [measurements and reviews](#measurements-and-reviews), and [bugs](#bugs).
 
 ## Decisions
@@ -766,3 +766,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1641](bug-1641-live-coordinators-overwrite-backup.md): a backup imported the deletion of its job from a deleted cluster's coordinators
 - [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing
 - [1643](bug-1643-older-copy-takes-open-files.md): an older copy took the coordinators' open files after a move of the parent directory
+- [1560](bug-1560-factors-crash-in-prepared-eigenstates.md): a correlation in Pauli eigenstates that are given as Bloch vectors crashed the process

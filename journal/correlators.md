@@ -78,8 +78,7 @@ So lists have factors, although their bars at step 10 are 1.7 to 4 times as wide
 corrected. With four weight limits, no error of the factors exceeded 0.11 bars. The product's budgets exceeded a bar by 1.97 times on
 the chain, at U = 6 and sites 2 and 9.
 
-**Not built: factors in mixed, tilted and Gaussian states.** A string with w factors of a value between -1 and 1 has 2^w amplitudes
-there, and dropping small ones would be a truncation that no field tallies.
+Factors in mixed and tilted product states came with [bug 1122](bug-1122-product-shows-long-range-order.md).
 
 ## Error bars
 

@@ -12,6 +12,7 @@
 #include "circuit/job_file/unrolled_circuit.h"
 #include "circuit/model/text.h"
 #include "circuit/qasm/qasm_reader.h"
+#include "circuit/states/parametric_preparation.h"
 
 namespace paulimesh {
 namespace {
@@ -154,6 +155,12 @@ std::vector<double> bound_scale_sums(const Job& job, const std::optional<Circuit
   return bounds;
 }
 
+bool has_only_single_qubit_rotations(const Circuit& circuit) {
+  const std::optional<std::vector<Rotation>> rotations = list_rotations(circuit);
+  return rotations &&
+         std::ranges::all_of(*rotations, [](const Rotation& rotation) { return rotation.generator.size() <= 1; });
+}
+
 }  // namespace
 
 std::string QasmFiles::embed_texts(std::string job_text) const {
@@ -221,8 +228,10 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
       };
     }
   }
+  bool preserves_products = !prepare;
   if (set_initial_states(root, states, preparation ? &*preparation : nullptr, get_fixed_parameter_values(root, job),
                          options, job)) {
+    if (preparation) preserves_products = has_only_single_qubit_rotations(*preparation);
     preparation.reset();
   } else if (preparation && options.exports_operator) {
     std::vector<Gate>& gates = preparation->layers.front();
@@ -262,9 +271,9 @@ std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseO
   if (!options.precedes_version_5()) {
     if (const auto message = AngleChecker(job.parameter_points).find_error(job.circuit)) field.throw_error(*message);
   }
-  has_product_states = !prepare && std::ranges::all_of(states, [](const InitialState& state) {
-    return !state.recipe || state.recipe->is_product();
-  });
+  has_product_states = preserves_products && std::ranges::all_of(states, [](const InitialState& state) {
+                         return !state.recipe || state.recipe->is_product();
+                       });
   if (!dynamics) return std::nullopt;
   if (!prepare) unprepared_states = std::move(states);
   return std::move(dynamics->model);

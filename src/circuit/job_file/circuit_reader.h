@@ -26,7 +26,7 @@ struct QasmFiles {
 
 // Reads the fields "qubits", "circuit", "model", "initial_states" and "prepare" of `root` into `job`, and returns
 // the model. With null `qasm_files`, no file is opened. `unprepared_states` receives the job file's states, unless it
-// has a preparation circuit.
+// has a preparation circuit. `has_product_states` refers to the states after that circuit.
 std::optional<Model> read_circuit_and_states(const JsonField& root, const ParseOptions& options,
                                              ParameterTable& parameters, QasmFiles* qasm_files, Job& job,
                                              bool& has_product_states, std::vector<InitialState>& unprepared_states);

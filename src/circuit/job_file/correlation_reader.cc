@@ -18,15 +18,32 @@ bool is_correlation_quantity(const JsonField& field) {
   return field.is_object() && field.find_member("quantity") && read_quantity_keyword(field).ends_with("_correlation");
 }
 
-// With several cutoffs, the corrected product has bars 6 to 30 times as narrow as those of six factors. A stored result
-// of an earlier arithmetic has the product too.
-bool is_factorized_dot_product(const JsonField& field, const CorrelatorContext& context) {
-  if (context.get_options().arithmetic_version < 9 || read_quantity_keyword(field) != "spin_dot_product" ||
-      !context.has_nested_member("truncation", "cutoff"))
-    return false;
+bool has_single_cutoff(const CorrelatorContext& context) {
+  if (!context.has_nested_member("truncation", "cutoff")) return false;
   const JsonField truncation = context.get_root().get_member("truncation");
   const JsonField cutoffs = truncation.get_member("cutoff");
   return !cutoffs.is_array() || cutoffs.check_array(0, SIZE_MAX) == 1;
+}
+
+// With several cutoffs, the corrected product has bars 6 to 30 times as narrow as those of six factors. A stored result
+// of an earlier arithmetic has the product too.
+bool is_factorized_dot_product(const JsonField& field, const CorrelatorContext& context) {
+  return context.get_options().arithmetic_version >= 9 && read_quantity_keyword(field) == "spin_dot_product" &&
+         has_single_cutoff(context);
+}
+
+bool has_stabilizer_states(CorrelatorContext& context) {
+  const auto& states = context.get_product_states();
+  return states && std::ranges::all_of(*states, &ProductState::is_stabilizer_state);
+}
+
+// Returns the states in which a plain correlation is evaluated from its factors, or null. The bars of factors are
+// calibrated only for products of Pauli eigenstates. In maximally mixed states, no means can cause a false correlation.
+std::shared_ptr<const std::vector<ProductState>> select_factor_states(CorrelatorContext& context) {
+  if (has_stabilizer_states(context)) return context.get_product_states();
+  if (context.get_options().arithmetic_version < 10 || !has_single_cutoff(context)) return nullptr;
+  auto states = context.get_prepared_product_states();
+  return states && !std::ranges::all_of(*states, &ProductState::is_maximally_mixed) ? states : nullptr;
 }
 
 std::vector<uint32_t> read_correlated_sites(const JsonField& field, const Lattice& lattice) {
@@ -49,11 +66,8 @@ class CorrelationReader {
     correlator_.is_connected = arguments_.read_connected();
   }
 
-  // Returns what the job lacks for the factors of `site_count` sites, or nothing.
+  // Returns what the job lacks for the factors of `site_count` sites, apart from its states, or nothing.
   std::optional<std::string> find_requirement(size_t site_count) {
-    const auto& states = context_.get_product_states();
-    if (!states || !std::ranges::all_of(*states, &ProductState::is_stabilizer_state))
-      return R"(initial states that are basis states or products of 0 1 + - r l, without "prepare")";
     const auto checkpoint = context_.get_root().find_member("checkpoint");
     const auto keep_operator = checkpoint ? checkpoint->find_member("keep_operator") : std::nullopt;
     if (context_.get_options().exports_operator || (keep_operator && keep_operator->get_boolean()))
@@ -65,8 +79,9 @@ class CorrelationReader {
 
   // `factor_sites` has all of `sources` and `probes`, in ascending order.
   Observable build_observable(std::span<const uint32_t> sources, std::span<const uint32_t> probes,
-                              std::span<const uint32_t> factor_sites) {
-    correlator_.product_states = context_.get_product_states();
+                              std::span<const uint32_t> factor_sites,
+                              std::shared_ptr<const std::vector<ProductState>> states) {
+    correlator_.product_states = std::move(states);
     correlator_.probe_count = probes.size();
     PauliSum tagged_terms;
     for (const uint32_t site : factor_sites) {
@@ -177,9 +192,12 @@ Observable read_correlations(const JsonField& field, CorrelatorContext& context)
 
   const JsonField feature = is_all_sites(first) ? sites : field.get_member("connected");
   context.check_support(feature, sources.size() * probes.size());
-  if (const auto requirement = reader.find_requirement(factor_sites.size()))
-    feature.throw_error(fmt::format("{} requires {}", feature.format_value(), *requirement));
-  return reader.build_observable(sources, probes, factor_sites);
+  const std::optional<std::string> requirement =
+      has_stabilizer_states(context)
+          ? reader.find_requirement(factor_sites.size())
+          : R"(initial states that are basis states or products of 0 1 + - r l, without "prepare")";
+  if (requirement) feature.throw_error(fmt::format("{} requires {}", feature.format_value(), *requirement));
+  return reader.build_observable(sources, probes, factor_sites, context.get_product_states());
 }
 
 Observable factorize_correlation(Observable product, const JsonField& field, std::optional<uint32_t> map_site,
@@ -199,9 +217,10 @@ Observable factorize_correlation(Observable product, const JsonField& field, std
   // The product of two neighbors is a local operator, and has fewer terms. A map has one evaluation for all its sites.
   if (source == probe || (!map_site && context.are_neighbors(source, probe))) return product;
   CorrelationReader reader(field, context);
-  if (reader.find_requirement(2)) return product;
+  auto states = select_factor_states(context);
+  if (!states || reader.find_requirement(2)) return product;
   return reader.build_observable({&source, 1}, {&probe, 1},
-                                 std::array{std::min(source, probe), std::max(source, probe)});
+                                 std::array{std::min(source, probe), std::max(source, probe)}, std::move(states));
 }
 
 }  // namespace paulimesh

@@ -44,7 +44,12 @@ void CorrelatorContext::check_support(const JsonField& feature, size_t output_co
 }
 
 const std::shared_ptr<const std::vector<ProductState>>& CorrelatorContext::get_product_states() {
-  if (product_states_ || !has_product_states_) return product_states_;
+  if (!product_states_ && has_product_states_) product_states_ = get_prepared_product_states();
+  return product_states_;
+}
+
+std::shared_ptr<const std::vector<ProductState>> CorrelatorContext::get_prepared_product_states() {
+  if (prepared_product_states_ || !has_prepared_product_states_) return prepared_product_states_;
   std::vector<ProductState> states(get_state_count());
   for (size_t index = 0; index < states.size(); ++index) {
     std::vector<BlochVector>& vectors = states[index].bloch_vectors = list_bloch_vectors(job_.initial_states[index]);
@@ -54,7 +59,7 @@ const std::shared_ptr<const std::vector<ProductState>>& CorrelatorContext::get_p
       });
     }
   }
-  return product_states_ = std::make_shared<const std::vector<ProductState>>(std::move(states));
+  return prepared_product_states_ = std::make_shared<const std::vector<ProductState>>(std::move(states));
 }
 
 std::complex<double> CorrelatorContext::compute_trace(size_t state_index, const SparsePauli& left,

@@ -19,8 +19,13 @@ namespace paulimesh {
 class CorrelatorContext {
  public:
   CorrelatorContext(const JsonField& root, const Job& job, const std::optional<Model>& model,
-                    const ParseOptions& options, bool has_product_states)
-      : root_(root), job_(job), model_(model), options_(options), has_product_states_(has_product_states) {}
+                    const ParseOptions& options, bool has_product_states, bool has_prepared_product_states)
+      : root_(root),
+        job_(job),
+        model_(model),
+        options_(options),
+        has_product_states_(has_product_states),
+        has_prepared_product_states_(has_prepared_product_states) {}
 
   [[nodiscard]] const JsonField& get_root() const { return root_; }
   [[nodiscard]] const Job& get_job() const { return job_; }
@@ -38,6 +43,8 @@ class CorrelatorContext {
 
   // Null unless all states are products.
   const std::shared_ptr<const std::vector<ProductState>>& get_product_states();
+  // The same, but the products may also follow from a `prepare` whose gates act on single qubits.
+  std::shared_ptr<const std::vector<ProductState>> get_prepared_product_states();
   // Returns Tr(rho left right) for the initial state with `state_index`.
   std::complex<double> compute_trace(size_t state_index, const SparsePauli& left, const SparsePauli& right = {});
   std::complex<double> compute_trace(size_t state_index, const PauliSum& left, const SparsePauli& right = {});
@@ -59,7 +66,9 @@ class CorrelatorContext {
   const std::optional<Model>& model_;
   const ParseOptions& options_;
   bool has_product_states_;
+  bool has_prepared_product_states_;
   std::shared_ptr<const std::vector<ProductState>> product_states_;
+  std::shared_ptr<const std::vector<ProductState>> prepared_product_states_;
   std::optional<std::set<std::pair<uint32_t, uint32_t>>> neighbor_pairs_;
 };
 

@@ -137,10 +137,11 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
   if (const auto metadata = root.find_member("metadata")) job.metadata_text = read_metadata(*metadata);
   job.arithmetic_version = options.arithmetic_version;
   ParameterTable parameters(root, job);
-  bool has_product_states = false;
+  bool has_prepared_product_states = false;
   std::vector<InitialState> states;
   const std::optional<Model> model =
-      read_circuit_and_states(root, options, parameters, qasm_files, job, has_product_states, states);
+      read_circuit_and_states(root, options, parameters, qasm_files, job, has_prepared_product_states, states);
+  const bool has_product_states = has_prepared_product_states && !root.find_member("prepare");
   if (model) {
     const JsonField model_field = root.get_member("model");
     job.model_text = format_model_text(model_field, job);
@@ -148,7 +149,7 @@ Job read_job(std::string_view text, std::string_view source_name, const ParseOpt
     job.trotter_order = order ? order->get_integer<uint32_t>(1, 2) : 1;
   }
   parameters.check_all_used(root);
-  CorrelatorContext context(root, job, model, options, has_product_states);
+  CorrelatorContext context(root, job, model, options, has_product_states, has_prepared_product_states);
   job.observables = read_observables(context);
   summarize_observables(job, model && has_product_states && (job.time_step || !options.precedes_version_7()));
   read_truncation(root, job);

@@ -67,6 +67,8 @@ Program compile_program(const Job& job, const RunSelection& selection) {
   program.correlator = job.observables.at(selection.observable).correlator;
   const uint32_t tag_count = program.correlator ? program.correlator->get_tag_count() : 0;
   for (std::string& state : program.initial_states) state.append(tag_count, '0');
+  // Prepared states lack the tag qubits. Factors are evaluated in Correlator::product_states.
+  if (tag_count > 0) program.prepared_states.clear();
   program.truncation = scale_truncation(job, selection.observable, selection.truncation);
   if (tag_count > 0) exempt_tag_qubit(program.truncation.limits);
   program.accuracy = job.accuracy;

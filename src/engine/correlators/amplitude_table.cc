@@ -11,24 +11,29 @@ constexpr size_t kAmplitudeShardCount = 64;
 constexpr size_t kPendingAmplitudeCount = 32;  // A thread locks a shard once for this many records.
 constexpr size_t kMinAmplitudeSlotCount = 64;
 
+uint64_t hash_amplitude_words(const uint64_t* words, size_t word_count) {
+  uint64_t hash = 0;
+  for (size_t word = 0; word < word_count; ++word) hash = std::rotl(hash * 0x9e3779b97f4a7c15, 32) + words[word];
+  return mix_bits(hash);
+}
+
 }  // namespace
 
-AmplitudeTable::AmplitudeTable(ExecutionContext& context, size_t mask_word_count)
-    : context_(context), mask_word_count_(mask_word_count), record_word_count_(mask_word_count + 3) {
+AmplitudeTable::AmplitudeTable(ExecutionContext& context, size_t mask_word_count, size_t group_word_count)
+    : context_(context),
+      mask_word_count_(mask_word_count),
+      group_word_count_(group_word_count),
+      record_word_count_(mask_word_count + 3) {
   while (shards_.size() < kAmplitudeShardCount) shards_.emplace_back(context.budget);
   while (pending_.size() < kAmplitudeShardCount * context.pool.get_thread_count())
     pending_.push_back({Buffer<uint64_t>(context.budget)});
 }
 
 // The lowest bits select the shard, and the highest ones the worker.
-uint64_t AmplitudeTable::hash_mask(const uint64_t* mask) const {
-  uint64_t hash = 0;
-  for (size_t word = 0; word < mask_word_count_; ++word) hash = std::rotl(hash * 0x9e3779b97f4a7c15, 32) + mask[word];
-  return mix_bits(hash);
-}
+uint64_t AmplitudeTable::hash_mask(const uint64_t* mask) const { return hash_amplitude_words(mask, group_word_count_); }
 
 uint64_t AmplitudeTable::hash_key(const uint64_t* record) const {
-  return mix_bits(hash_mask(record) + record[mask_word_count_]);
+  return mix_bits(hash_amplitude_words(record, mask_word_count_) + record[mask_word_count_]);
 }
 
 uint32_t& AmplitudeTable::find_slot(Shard& shard, const uint64_t* record, uint64_t key_hash) const {

@@ -32,12 +32,13 @@ class AmplitudeTable {
   using MaskVisitor =
       std::function<void(std::span<const uint64_t> mask, std::span<const Amplitude> amplitudes, uint32_t thread_index)>;
 
-  AmplitudeTable(ExecutionContext& context, size_t mask_word_count);
+  // Masks with equal first `group_word_count` words are visited consecutively by one thread, in lexicographic order.
+  AmplitudeTable(ExecutionContext& context, size_t mask_word_count, size_t group_word_count);
 
   // May be called from all threads of the context's pool.
   void add_amplitude(const uint64_t* mask, uint32_t factor, FixedAmplitude amplitude, uint32_t thread_index);
   // Collective, and follows the last add_amplitude. Calls `visit_mask` in parallel with the nonzero amplitudes of each
-  // mask, on exactly one worker.
+  // mask, on exactly one worker. The masks stay valid as long as the table.
   void visit_masks(const MaskVisitor& visit_mask);
 
  private:
@@ -53,7 +54,7 @@ class AmplitudeTable {
     Buffer<uint64_t> words;
   };
 
-  [[nodiscard]] uint64_t hash_mask(const uint64_t* mask) const;
+  [[nodiscard]] uint64_t hash_mask(const uint64_t* mask) const;  // Of its group.
   [[nodiscard]] uint64_t hash_key(const uint64_t* record) const;
   uint32_t& find_slot(Shard& shard, const uint64_t* record, uint64_t key_hash) const;
   // `records` are the pending ones of one thread.
@@ -64,6 +65,7 @@ class AmplitudeTable {
 
   ExecutionContext& context_;
   size_t mask_word_count_;
+  size_t group_word_count_;
   size_t record_word_count_;
   std::deque<Shard> shards_;
   std::vector<PendingRecords> pending_;  // By thread and then by shard.

@@ -1,8 +1,11 @@
 #include "engine/correlators/correlator_observer.h"
 
+#include <algorithm>
+
 #include "base/charged_allocation.h"
 #include "engine/correlators/equal_time_evaluator.h"
 #include "engine/correlators/otoc_evaluator.h"
+#include "engine/correlators/product_state_evaluator.h"
 #include "engine/correlators/two_time_evaluator.h"
 
 namespace paulimesh {
@@ -23,7 +26,11 @@ void CorrelatorObserver::select_basis(const Basis& basis) {
       evaluator_ = make_charged_object<OtocEvaluator>(budget, cancelled, basis, program);
       break;
     case CorrelatorKind::kEqualTime:
-      evaluator_ = make_charged_object<EqualTimeEvaluator>(budget, cancelled, basis, program);
+      if (std::ranges::all_of(*program.correlator->product_states, &ProductState::is_stabilizer_state)) {
+        evaluator_ = make_charged_object<EqualTimeEvaluator>(budget, cancelled, basis, program);
+      } else {
+        evaluator_ = make_charged_object<ProductStateEvaluator>(budget, cancelled, basis);
+      }
       break;
   }
 }

@@ -45,7 +45,7 @@ void StateAction::add_orbit(const CorrelatorPass::Term& term, CorrelatorPass& pa
 }
 
 void StateAction::visit_masks(CorrelatorPass& pass, const AmplitudeTable::MaskVisitor& visit_mask) const {
-  AmplitudeTable table(pass.get_execution(), mask_word_count_);
+  AmplitudeTable table(pass.get_execution(), mask_word_count_, mask_word_count_);
   std::vector<Scratch> scratch(pass.get_thread_count());
   pass.visit_terms([&](const CorrelatorPass::Term& term) { add_orbit(term, pass, scratch[term.thread_index], table); });
   table.visit_masks(visit_mask);
