@@ -1,7 +1,7 @@
-#Journal
+# Journal
 
-Each entry records a problem, the options that were tried with their figures,
-    and the outcome.Entries describe the code of their time; the [manual](../README.md#manual) describes the present one. The index has [decisions](#decisions),
+Each entry records a problem, the options that were tried with their figures, and the outcome. Entries describe the code of their
+time; the [manual](../README.md#manual) describes the present one. The index has [decisions](#decisions),
 [measurements and reviews](#measurements-and-reviews), and [bugs](#bugs).
 
 ## Decisions
@@ -762,8 +762,8 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1503](bug-1503-unrolled-run-reenters-layer-rule.md): an unrolled run entered the layer rule again after its return, and hid the switch
 - [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer
 - [1523](bug-1523-default-rule-for-long-strings.md): the default layer rule had larger errors for long strings
+- [1560](bug-1560-factors-crash-in-prepared-eigenstates.md): a correlation in Pauli eigenstates that are given as Bloch vectors crashed the process
 - [1640](bug-1640-swapped-directory-is-called-outdated.md): `machine start` called the latest directory outdated after it had swapped paths with its original
 - [1641](bug-1641-live-coordinators-overwrite-backup.md): a backup imported the deletion of its job from a deleted cluster's coordinators
 - [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing
 - [1643](bug-1643-older-copy-takes-open-files.md): an older copy took the coordinators' open files after a move of the parent directory
-- [1560](bug-1560-factors-crash-in-prepared-eigenstates.md): a correlation in Pauli eigenstates that are given as Bloch vectors crashed the process
