@@ -6,6 +6,7 @@
 #include "coordinator/state/checkpoints.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/planned_stops.h"
 #include "coordinator/state/replication.h"
 #include "coordinator/state/simulated_cluster.h"
 
@@ -173,6 +174,29 @@ TEST_F(SurplusCopiesTest, AReaderDefersTheDeletion) {
   set_read_pin(cluster.state, file_name, "reader", false);
   cluster.advance_time(5);
   EXPECT_THAT(list_intact_holders(), ElementsAre("w1", "w2"));
+}
+
+TEST_F(SurplusCopiesTest, ARestoringAttemptDefersTheDeletion) {
+  store_operator();
+  SimulatedJob job{.thread_seconds = 1000, .step_count = 1000};
+  job.settings.worker_count = 1;
+  job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(job_id).saved_layer.has_value(); }));
+  // The next attempt's only member does not receive its order, and so stays in its start.
+  cluster.add_worker("w4", 64, 100'000'000'000);
+  cluster.workers.at("w4").receives_orders = false;
+  cluster.advance_time(0.3);
+  save_all_runs(cluster.state, "request");
+  const auto is_restoring = [&] {
+    return !cluster.state.attempts.empty() && cluster.state.attempts.rbegin()->second.plan->checkpoint;
+  };
+  ASSERT_TRUE(cluster.run_until(is_restoring, 10));
+  const AttemptPlan plan = *cluster.state.attempts.rbegin()->second.plan;
+  ASSERT_EQ(plan.members.front().worker.name, "w4");
+  file_name = plan.checkpoint->term_files.front().file.name;
+  set_holders({"w0", "w1", "w2"});
+  cluster.advance_time(5);
+  EXPECT_THAT(list_intact_holders(), ElementsAre("w0", "w1", "w2"));
 }
 
 TEST_F(SurplusCopiesTest, ANewLeaderDoesNotRelyOnACopyThatItsPredecessorHasOrderedDeleted) {
