@@ -31,7 +31,8 @@ bool lacks_copy_target(const ClusterState& state, const JobRecord& record, const
 bool has_blocked_result(const ClusterState& state, const ActiveJob& job) {
   return !job.task_error.empty() || std::ranges::any_of(job.runs, [&](const auto& entry) {
     const ActiveRun& run = entry.second;
-    return run.recovery.blocked_since || (run.pending_outcome && lacks_copy_target(state, *job.record, run));
+    return run.recovery.blocked_since || awaits_disk_for_refusal(state, job, entry.first) ||
+           (run.pending_outcome && lacks_copy_target(state, *job.record, run));
   });
 }
 
@@ -100,6 +101,20 @@ void update_disk_pressure(ClusterState& state) {
     const bool is_full = full_workers.contains(&worker);
     if (!std::exchange(worker.disk_pressure.is_full, is_full) && is_full) recount_files(state, worker);
   }
+}
+
+bool awaits_disk_for_refusal(const ClusterState& state, const ActiveJob& job, uint32_t run_index) {
+  const ActiveRun& run = job.runs.at(run_index);
+  if (!run.refusal || run.attempt_id != 0) return false;
+  const CheckpointRecord* checkpoint = find_latest_checkpoint(state, job, run_index);
+  if (checkpoint != nullptr && checkpoint->step_index >= run.refusal->step_index) return false;
+  bool has_paused_run = false;
+  for (const auto& [name, worker] : state.workers) {
+    if (!is_usable(state, worker)) continue;
+    if (worker.report.disk_free_bytes > 0) return false;
+    has_paused_run |= worker.health.write_paused_at.has_value();
+  }
+  return has_paused_run;
 }
 
 bool is_gaining_disk_space(const ClusterState& state, const WorkerState& worker) {

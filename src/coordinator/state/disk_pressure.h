@@ -15,4 +15,8 @@ bool is_gaining_disk_space(const ClusterState& state, const WorkerState& worker)
 // Returns a message if the job's saves are deferred, or are forecast to exceed all disks; otherwise an empty string.
 std::string describe_disk_shortage(const ClusterState& state, const ActiveJob& job);
 
+// Whether the run has yet to save its refused operator, and would only be paused at that write: no usable worker has
+// disk space, and one of the disks has already paused a run.
+bool awaits_disk_for_refusal(const ClusterState& state, const ActiveJob& job, uint32_t run_index);
+
 }  // namespace paulimesh

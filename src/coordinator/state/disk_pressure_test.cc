@@ -88,6 +88,19 @@ TEST_F(DiskPressureTest, ASavedLayerMovesInsteadOfRestartingAnotherJob) {
   EXPECT_EQ(cluster.count_events("recovery_started"), 0);
 }
 
+TEST_F(DiskPressureTest, ARefusedRunIsNotReplayedWhileAllDisksAreFull) {
+  set_disk_sizes({0, 0});
+  cluster.state.workers.at("w0").health.write_paused_at = cluster.state.now;
+  SimulatedJob job;
+  job.settings.partition_capacity = 10;
+  const std::string job_id = cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until_state(job_id, JobState::kPaused, 5));
+  EXPECT_THAT(cluster.get_status(job_id).message, testing::HasSubstr("all disks are too full"));
+  EXPECT_EQ(cluster.count_events("attempt_started"), 1);
+  for (auto& [name, worker] : cluster.workers) worker.disk_bytes = kLayerBytes;
+  EXPECT_TRUE(cluster.run_until_state(job_id, JobState::kRefused, 10));
+}
+
 TEST_F(DiskPressureTest, TheForecastWarnsBeforeTheFirstSave) {
   set_disk_sizes({1, 1});
   const std::string job_id = submit_job("ada", 1, 1000);

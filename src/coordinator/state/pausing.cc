@@ -6,6 +6,7 @@
 
 #include "coordinator/state/capacity.h"
 #include "coordinator/state/checkpoints.h"
+#include "coordinator/state/disk_pressure.h"
 #include "coordinator/state/file_catalog.h"
 #include "coordinator/state/series_states.h"
 #include "coordinator/state/stalls.h"
@@ -83,6 +84,12 @@ std::string find_run_pause_reason(ClusterState& state, const ActiveJob& job, uin
     delete_checkpoint(state, record.id, run_index);
   }
   run.data_missing_since.reset();
+  if (awaits_disk_for_refusal(state, job, run_index)) {
+    return fmt::format(
+        "the step after layer {} was refused, and all disks are too full to save the operator; the job resumes when "
+        "one has space",
+        run.refusal->layer);
+  }
   if (run.insufficient_memory_bytes == 0) return {};
   const JobCapacity capacity = get_job_capacity(state, record, &run);
   if (capacity.memory_bytes > run.insufficient_memory_bytes || capacity.memory_bytes >= capacity.full_memory_bytes) {

@@ -182,21 +182,18 @@ TEST_F(SurplusCopiesTest, ARestoringAttemptDefersTheDeletion) {
   job.settings.worker_count = 1;
   job_id = cluster.submit_job(job);
   ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(job_id).saved_layer.has_value(); }));
-  // The next attempt's only member does not receive its order, and so stays in its start.
-  cluster.add_worker("w4", 64, 100'000'000'000);
-  cluster.workers.at("w4").receives_orders = false;
-  cluster.advance_time(0.3);
   save_all_runs(cluster.state, "request");
-  const auto is_restoring = [&] {
-    return !cluster.state.attempts.empty() && cluster.state.attempts.rbegin()->second.plan->checkpoint;
-  };
-  ASSERT_TRUE(cluster.run_until(is_restoring, 10));
-  const AttemptPlan plan = *cluster.state.attempts.rbegin()->second.plan;
-  ASSERT_EQ(plan.members.front().worker.name, "w4");
-  file_name = plan.checkpoint->term_files.front().file.name;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.state.attempts.empty(); }, 10));
+  // The next attempt's member does not receive its order, and so does not start. It has the surplus copy.
+  cluster.workers.at("w0").receives_orders = false;
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.state.attempts.empty(); }, 10));
+  const AttemptPlan plan = *cluster.state.attempts.begin()->second.plan;
+  ASSERT_EQ(plan.members.front().worker.name, "w0");
+  file_name = plan.checkpoint.value().term_files.front().file.name;
   set_holders({"w0", "w1", "w2"});
-  cluster.advance_time(5);
-  EXPECT_THAT(list_intact_holders(), ElementsAre("w0", "w1", "w2"));
+  EXPECT_FALSE(cluster.run_until([&] { return is_deletion_ordered("w0"); }, 5));
+  cluster.workers.at("w0").receives_orders = true;
+  EXPECT_TRUE(cluster.run_until([&] { return is_deletion_ordered("w0"); }, 2));
 }
 
 TEST_F(SurplusCopiesTest, ANewLeaderDoesNotRelyOnACopyThatItsPredecessorHasOrderedDeleted) {

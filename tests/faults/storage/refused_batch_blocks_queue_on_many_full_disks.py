@@ -1,4 +1,4 @@
-# Bug 368: open, slow
+# Bug 368: fixed, slow
 """Runs refused_batch_blocks_queue_on_full_disks.py with 16 workers, each of which delays the queue by 10 s."""
 
 import runpy
