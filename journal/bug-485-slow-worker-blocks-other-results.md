@@ -16,8 +16,10 @@
 - **Not built:** Assembling results on the workers, which would remove the leader's transfers altogether.
 - **Second fix:** Four slow workers occupied all eight threads, and each thread that became free went to their next task. A worker
   with which one transfer has taken 5 s now counts as slow for 2 minutes, and tasks that read from such workers leave the last two
-  threads to the others. Uploads avoid the [slow targets of copies](bug-1133-slow-worker-gets-copies.md).
+  threads to the others. Uploads avoid the [slow targets of copies](bug-1133-slow-worker-gets-copies.md). With four slow
+  workers, the other user's job was still `running` after 60 s, and now ended after 4 s.
 - **Limits:** The first tasks on several slow workers can still occupy all eight threads, until one of them ends. So can uploads to a
   worker that no copy has shown to be slow. Results above 8 MiB are still written one at a time.
 - **Cost:** Four more result writers can exist at a time.
-- **Tests:** `FileTaskQueueTest`, and the slow `tests/faults/capacity/slow_worker_blocks_other_results.py`.
+- **Tests:** `FileTaskQueueTest`, and the slow `tests/faults/capacity/slow_worker_blocks_other_results.py` and
+  `slow_workers_block_other_results.py`.
