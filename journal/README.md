@@ -767,3 +767,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1641](bug-1641-live-coordinators-overwrite-backup.md): a backup imported the deletion of its job from a deleted cluster's coordinators
 - [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing
 - [1643](bug-1643-older-copy-takes-open-files.md): an older copy took the coordinators' open files after a move of the parent directory
+- [1620](bug-1620-full-disk-loses-failure-domain.md): after a disk had been full, saved layers kept losing their copy in its failure domain

@@ -160,9 +160,11 @@ bool is_in_single_domain(const std::string& file_name, const FileState& file) {
 }
 
 WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileReference& reference,
-                                const FileState& file, const WorkerPredicate& is_suitable) {
+                                const FileState& file, const WorkerPredicate& is_suitable, bool replaces_full_holders) {
   const uint64_t size_bytes = reference.size;
   WorkerList holders = list_lasting_holders(reference.name, file);
+  if (replaces_full_holders)
+    std::erase_if(holders, [](const WorkerState* holder) { return holder->disk_pressure.is_full; });
   for (const auto& [target, deadline] : file.copy_orders) {
     if (!target->record.is_draining && !is_copy_delayed(state, *target, reference.name)) holders.push_back(target);
   }
@@ -180,8 +182,8 @@ WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, co
   };
   const WorkerState& source = holders.empty() ? *file.holders.front() : *holders.front();
   return ring.find_best_worker(ring.get_opposite_index(source), get_rank, [&](WorkerState& worker) {
-    if (is_extra_copy &&
-        (worker.record.is_draining || share_failure_domain(worker, source) || has_low_disk_space(worker, size_bytes))) {
+    if (is_extra_copy && (worker.record.is_draining || worker.disk_pressure.is_full ||
+                          share_failure_domain(worker, source) || has_low_disk_space(worker, size_bytes))) {
       return false;
     }
     return is_suitable(worker);

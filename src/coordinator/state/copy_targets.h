@@ -25,8 +25,10 @@ bool is_in_single_domain(const std::string& file_name, const FileState& file);
 
 // Returns the best suitable worker for another copy of `file`, which must have a holder, or null. If the file has
 // JobSettings::copy_count copies already, only a worker with ample disk space in another failure domain qualifies.
+// With `replaces_full_holders`, the copies on full disks do not count.
 WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileReference& reference,
-                                const FileState& file, const WorkerPredicate& is_suitable);
+                                const FileState& file, const WorkerPredicate& is_suitable,
+                                bool replaces_full_holders = false);
 
 // Returns up to `count` suitable workers on different machines for a new file, each the best one after those before
 // it. The first depends on `file_name`.

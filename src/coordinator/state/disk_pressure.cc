@@ -19,6 +19,8 @@ constexpr double kReliefSeconds = 4;
 // For each stored term: two copies of two layers.
 constexpr double kSavedBytesPerTerm = 45;
 constexpr double kSavedBytesPerGradientTerm = 70;
+// A disk stays full until it has this multiple of a member's saves, so that moving them off it does not end that.
+constexpr double kRecoveredDiskFactor = 4;
 // A run with less work ends before its first save.
 constexpr double kMinSavedThreadSeconds = 60;
 
@@ -68,6 +70,17 @@ void release_incomplete_save(ClusterState& state, ActiveAttempt& attempt) {
   attempt.saves_resume_at = state.now + kDeferredSaveSeconds;
 }
 
+// AttemptReport::lacks_disk_space lasts as long as the attempt, but the disk may have been emptied since.
+bool has_full_disk(const MemberState& member) {
+  if (!member.report || !member.report->lacks_disk_space) return false;
+  const WorkerState& worker = *member.worker;
+  const double required_bytes =
+      kSavedBytesPerTerm * member.share * static_cast<double>(member.report->stored_term_count);
+  return !worker.report.disk_error.empty() || member.report->obstacle == StallCause::kFinalWrite ||
+         static_cast<double>(worker.report.disk_free_bytes) <=
+             required_bytes * (worker.disk_pressure.is_full ? kRecoveredDiskFactor : 1);
+}
+
 double count_available_bytes(const ClusterState& state, const ActiveJob& job) {
   double byte_count = 0;
   for (const auto& [name, worker] : state.workers) byte_count += static_cast<double>(worker.report.disk_free_bytes);
@@ -88,7 +101,7 @@ void update_disk_pressure(ClusterState& state) {
   std::set<const WorkerState*> full_workers;
   for (auto& [attempt_id, attempt] : state.attempts) {
     for (const MemberState& member : attempt.members) {
-      if (member.report && member.report->lacks_disk_space) full_workers.insert(member.worker);
+      if (has_full_disk(member)) full_workers.insert(member.worker);
     }
     if (attempt.saves_resume_at && state.now >= *attempt.saves_resume_at) {
       attempt.saves_resume_at.reset();

@@ -14,11 +14,12 @@ class DiskPressureTest : public testing::Test {
   static constexpr uint64_t kLayerBytes = 10'000'000;
 
   // Only w0 computes. Each value is in units of a saved layer.
-  void set_disk_sizes(const std::vector<double>& layer_counts) {
+  void set_disk_sizes(const std::vector<double>& layer_counts, std::string_view domains = {}) {
     for (size_t index = 0; index < layer_counts.size(); ++index) {
       const std::string name = "w" + std::to_string(index);
       cluster.add_worker(name, index == 0 ? 2 : 1, index == 0 ? 1'000'000'000 : 1000);
       cluster.workers.at(name).disk_bytes = static_cast<uint64_t>(layer_counts[index] * kLayerBytes);
+      if (!domains.empty()) cluster.workers.at(name).identity.failure_domain = domains.substr(index, 1);
     }
     cluster.advance_time(1);
   }
@@ -43,6 +44,17 @@ class DiskPressureTest : public testing::Test {
            });
   }
 
+  [[nodiscard]] bool is_in_two_domains(const std::string& job_id) const {
+    const CheckpointRecord* checkpoint = find_checkpoint(cluster.state, job_id, 0);
+    return checkpoint == nullptr || std::ranges::all_of(checkpoint->files, [&](const FileReference& file) {
+             std::set<std::string> domains;
+             for (const auto& [name, worker] : cluster.workers) {
+               if (worker.files.contains(file.name)) domains.insert(worker.identity.failure_domain);
+             }
+             return domains.size() == 2;
+           });
+  }
+
   SimulatedCluster cluster{0, 1, 1};
 };
 
@@ -55,6 +67,24 @@ TEST_F(DiskPressureTest, ADiskThatHoldsOneLayerKeepsSavingToOthers) {
   EXPECT_GT(status.saved_layer.value_or(0) + 25, status.layer);
   EXPECT_GT(status.layer, 90);
   EXPECT_EQ(status.recovery_count, 0);
+}
+
+TEST_F(DiskPressureTest, ALayerMovesWithinTheDomainOfTheFullDisk) {
+  set_disk_sizes({1.5, 10, 10, 10}, "baab");
+  const std::string job_id = submit_job("ada", 1, 1000);
+  EXPECT_FALSE(cluster.run_until([&] { return !is_in_two_domains(job_id); }, 100));
+  EXPECT_GT(cluster.count_events("checkpoint_committed"), 10);
+}
+
+TEST_F(DiskPressureTest, AFullDiskGetsNoCopyBackUntilItIsEmptied) {
+  set_disk_sizes({1.5, 100, 100}, "baa");
+  const std::string job_id = submit_job("ada", 1, 1000);
+  const WorkerState& worker = cluster.state.workers.at("w0");
+  EXPECT_FALSE(cluster.run_until([&] { return !worker.files_to_copy.empty(); }, 50));
+  ASSERT_TRUE(worker.disk_pressure.is_full);
+  cluster.workers.at("w0").disk_bytes = 100 * kLayerBytes;
+  cluster.advance_time(3);
+  EXPECT_FALSE(cluster.run_until([&] { return !is_in_two_domains(job_id); }, 50));
 }
 
 TEST_F(DiskPressureTest, AFullDiskKeepsACopyThatNoOtherCanTake) {

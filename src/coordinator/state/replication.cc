@@ -300,27 +300,27 @@ void order_copies(ClusterState& state, const FileReference& reference, FileState
 // Returns whether a full disk still has to keep it.
 bool move_off_full_disks(ClusterState& state, const FileReference& reference, FileState& file,
                          const JobRecord& record) {
-  const auto is_lasting = [&](const WorkerState& worker) {
-    return is_usable(state, worker) && can_retain_copy(state, worker) && !worker.disk_pressure.is_full &&
-           has_lasting_copy(worker, reference.name);
-  };
   std::vector<WorkerState*> full_holders;
   std::set<std::string_view> machines;
   for (WorkerState* holder : file.holders) {
-    if (holder->disk_pressure.is_full) full_holders.push_back(holder);
-    if (is_lasting(*holder)) machines.insert(holder->get_identity().machine);
+    if (holder->disk_pressure.is_full) {
+      full_holders.push_back(holder);
+    } else if (can_retain_copy(state, *holder) && has_lasting_copy(*holder, reference.name)) {
+      machines.insert(holder->get_identity().machine);
+    }
   }
   if (full_holders.empty() || !yields_disk_space(record, reference.name) ||
-      machines.size() >= std::max(record.settings.copy_count, 2U)) {
+      can_release_full_disks(state, reference, file, record)) {
     return false;
   }
   order_copies(state, reference, file, record, true);
   if (file.copy_orders.empty()) {
-    WorkerState* target = choose_copy_target(state, record, reference, file, [&](WorkerState& worker) {
-      return is_lasting(worker) && !machines.contains(worker.get_identity().machine) &&
+    const auto is_suitable = [&](WorkerState& worker) {
+      return can_replace_full_disk(state, worker, reference) && !machines.contains(worker.get_identity().machine) &&
              !worker.file_names.contains(reference.name) && !file.failed_targets.contains(&worker) &&
-             can_store(state, worker, kAmpleSpaceFactor * reference.size) && can_reach_holder(worker, file);
-    });
+             can_reach_holder(worker, file);
+    };
+    WorkerState* target = choose_copy_target(state, record, reference, file, is_suitable, true);
     if (target == nullptr) return true;
     add_copy_order(state, locate_file(state, reference), file, *target);
   }

@@ -65,9 +65,10 @@ SurplusRemoval plan_surplus_removal(ClusterState& state, const FileReference& re
   };
   if (count_holding_machines(candidates) < copy_count || std::ranges::any_of(candidates, is_busy)) return {};
   SurplusRemoval removal{.retained_holders = candidates, .surplus_holders = {}};
-  std::erase_if(candidates, is_full);
-  if (yields_disk_space(record, reference.name) && count_holding_machines(candidates) >= copy_count) {
-    removal.retained_holders = candidates;
+  if (yields_disk_space(record, reference.name) && std::ranges::any_of(file.holders, is_full)) {
+    // The further copies are replacements, of which one may still be missing.
+    if (!can_release_full_disks(state, reference, file, record)) return {};
+    std::erase_if(removal.retained_holders, is_full);
     std::ranges::copy_if(file.holders, std::back_inserter(removal.surplus_holders), [&](const WorkerState* holder) {
       return is_full(holder) && has_lasting_copy(*holder, reference.name);
     });
@@ -134,6 +135,29 @@ bool can_retain_copy(const ClusterState& state, const WorkerState& worker) {
 
 bool yields_disk_space(const JobRecord& record, const std::string& file_name) {
   return is_active(record.state) && is_intermediate_file(file_name);
+}
+
+bool can_release_full_disks(const ClusterState& state, const FileReference& reference, const FileState& file,
+                            const JobRecord& record) {
+  std::vector<WorkerState*> holders;
+  std::ranges::copy_if(file.holders, std::back_inserter(holders), [&](const WorkerState* holder) {
+    return has_lasting_copy(*holder, reference.name) && can_retain_copy(state, *holder) &&
+           !holder->disk_pressure.is_full;
+  });
+  if (count_holding_machines(holders) < std::max(record.settings.copy_count, 2U)) return false;
+  const std::string& domain = holders.front()->get_identity().failure_domain;
+  const auto is_in_other_domain = [&](const WorkerState* worker) {
+    return worker->get_identity().failure_domain != domain;
+  };
+  return domain.empty() || std::ranges::any_of(holders, is_in_other_domain) ||
+         std::ranges::none_of(state.workers, [&](const auto& entry) {
+           return is_in_other_domain(&entry.second) && can_replace_full_disk(state, entry.second, reference);
+         });
+}
+
+bool can_replace_full_disk(const ClusterState& state, const WorkerState& worker, const FileReference& reference) {
+  return is_usable(state, worker) && can_retain_copy(state, worker) && !worker.disk_pressure.is_full &&
+         worker.report.disk_error.empty() && worker.report.disk_free_bytes / kAmpleDiskFactor > reference.size;
 }
 
 bool remove_surplus_copies(ClusterState& state, const FileReference& reference, FileState& file,

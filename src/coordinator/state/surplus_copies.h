@@ -19,6 +19,13 @@ bool can_retain_copy(const ClusterState& state, const WorkerState& worker);
 // Whether the file has to leave the disks that are too full for their attempts, if others can take it.
 bool yields_disk_space(const JobRecord& record, const std::string& file_name);
 
+// Whether the file's copies on the other disks suffice: they are on enough machines, and in two failure domains unless
+// no other domain has space for it.
+bool can_release_full_disks(const ClusterState& state, const FileReference& reference, const FileState& file,
+                            const JobRecord& record);
+// Whether `worker` may get a copy that replaces one on a full disk.
+bool can_replace_full_disk(const ClusterState& state, const WorkerState& worker, const FileReference& reference);
+
 // Advances the removal for a file that `record` or one of its manifests names. It deletes nothing while
 // `has_readers`, since a reader may know only the surplus copies. Returns whether the file may still have any.
 bool remove_surplus_copies(ClusterState& state, const FileReference& reference, FileState& file,
