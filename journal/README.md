@@ -768,3 +768,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing
 - [1643](bug-1643-older-copy-takes-open-files.md): an older copy took the coordinators' open files after a move of the parent directory
 - [1620](bug-1620-full-disk-loses-failure-domain.md): after a disk had been full, saved layers kept losing their copy in its failure domain
+- [1621](bug-1621-replacement-copy-is-deleted.md): the copies that were to relieve two full disks were deleted as surplus

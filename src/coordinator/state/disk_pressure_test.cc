@@ -71,6 +71,7 @@ TEST_F(DiskPressureTest, ADiskThatHoldsOneLayerKeepsSavingToOthers) {
 
 TEST_F(DiskPressureTest, ALayerMovesWithinTheDomainOfTheFullDisk) {
   set_disk_sizes({1.5, 10, 10, 10}, "baab");
+  cluster.workers.at("w3").received_bytes_per_second = kLayerBytes;
   const std::string job_id = submit_job("ada", 1, 1000);
   EXPECT_FALSE(cluster.run_until([&] { return !is_in_two_domains(job_id); }, 100));
   EXPECT_GT(cluster.count_events("checkpoint_committed"), 10);
@@ -85,6 +86,22 @@ TEST_F(DiskPressureTest, AFullDiskGetsNoCopyBackUntilItIsEmptied) {
   cluster.workers.at("w0").disk_bytes = 100 * kLayerBytes;
   cluster.advance_time(3);
   EXPECT_FALSE(cluster.run_until([&] { return !is_in_two_domains(job_id); }, 50));
+}
+
+TEST_F(DiskPressureTest, ALayerLeavesTwoFullDisksThatHoldBothCopies) {
+  for (const char* name : {"w0", "w2"}) cluster.add_worker(name, 1, 1'000'000'000);
+  for (const char* name : {"w1", "w3"}) cluster.add_worker(name, 1, 1000);
+  cluster.advance_time(1);
+  SimulatedJob job{.term_count = kLayerBytes / (kSimulatedBytesPerTerm / 2),
+                   .thread_seconds = 1000,
+                   .step_count = 1000,
+                   .growth_exponent = 1e-9};
+  job.settings.worker_count = 2;
+  cluster.submit_job(job);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.count_events("checkpoint_committed") == 1; }));
+  ASSERT_TRUE(cluster.workers.at("w1").files.empty() && cluster.workers.at("w3").files.empty());
+  for (const char* name : {"w0", "w2"}) cluster.workers.at(name).disk_bytes = kLayerBytes + 1000;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.count_events("checkpoint_committed") > 3; }, 40));
 }
 
 TEST_F(DiskPressureTest, AFullDiskKeepsACopyThatNoOtherCanTake) {
