@@ -50,6 +50,22 @@ TEST_F(CopySpeedsTest, ARateIsLowInComparisonWithTheOtherWorkers) {
   EXPECT_TRUE(run_until_commit_count(3, 60));
 }
 
+TEST(CompetingCopyTest, ASlowLinkBetweenDomainsLeavesNoLayerInOne) {
+  SimulatedCluster cluster{0, 1, 1};
+  for (const char* name : {"a0", "a1", "b0", "b1"}) {
+    const bool is_remote = name[0] == 'b';
+    cluster.add_worker(name, 1, is_remote ? 1000 : 1'000'000'000);
+    cluster.workers.at(name).identity.failure_domain = is_remote ? "b" : "a";
+    if (is_remote) cluster.workers.at(name).received_bytes_per_second = 5e5;
+  }
+  cluster.advance_time(20);
+  SimulatedJob job{.term_count = 500'000, .thread_seconds = 1000, .step_count = 1000, .growth_exponent = 1e-9};
+  job.settings.worker_count = 1;
+  cluster.submit_job(job);
+  EXPECT_FALSE(cluster.run_until([&] { return !cluster.state.single_domain_jobs.empty(); }, 100));
+  EXPECT_GE(cluster.count_events("checkpoint_committed"), 3);
+}
+
 TEST_F(CopySpeedsTest, EquallySlowWorkersCompleteTheirCopies) {
   for (auto& [name, worker] : cluster.workers) worker.received_bytes_per_second = 1e5;
   start_job({1e5, 1e5, 1e5, 1e5});

@@ -159,6 +159,11 @@ bool is_in_single_domain(const std::string& file_name, const FileState& file) {
   });
 }
 
+size_t count_domain_copies(const std::string& file_name, const FileState& file, const WorkerState& worker) {
+  return std::ranges::count_if(list_lasting_holders(file_name, file),
+                               [&](const WorkerState* holder) { return share_failure_domain(worker, *holder); });
+}
+
 WorkerState* choose_copy_target(ClusterState& state, const JobRecord& record, const FileReference& reference,
                                 const FileState& file, const WorkerPredicate& is_suitable, bool replaces_full_holders) {
   const uint64_t size_bytes = reference.size;

@@ -23,6 +23,9 @@ using WorkerPredicate = std::function<bool(WorkerState&)>;
 // Whether the file has copies that count, and all of them are in one declared failure domain.
 bool is_in_single_domain(const std::string& file_name, const FileState& file);
 
+// Returns the number of the file's lasting copies in the declared failure domain of `worker`.
+size_t count_domain_copies(const std::string& file_name, const FileState& file, const WorkerState& worker);
+
 // Returns the best suitable worker for another copy of `file`, which must have a holder, or null. If the file has
 // JobSettings::copy_count copies already, only a worker with ample disk space in another failure domain qualifies.
 // With `replaces_full_holders`, the copies on full disks do not count.

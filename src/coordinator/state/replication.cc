@@ -219,10 +219,17 @@ void order_competing_copy(ClusterState& state, const FileLocation& location, Fil
     cancel_copy(state, reference.name, *last_target);
   }
   if (file.failed_targets.size() >= kMaxCompetingCopyCount) return;
+  // The link between the domains may be slow. A copy in the source's domain would then always finish first.
+  const auto keeps_domains = [&](const WorkerState& worker) {
+    return std::ranges::all_of(file.copy_orders, [&](const auto& order) {
+      return count_domain_copies(reference.name, file, worker) <=
+             count_domain_copies(reference.name, file, *order.first);
+    });
+  };
   WorkerState* target = choose_copy_target(state, record, reference, file, [&](WorkerState& worker) {
     return !worker.copies.speed.is_low && !is_slow_target(state, worker) &&
            worker.files_to_copy.size() < kMaxBackgroundCopyCount &&
-           can_store(state, worker, kAmpleSpaceFactor * reference.size) && is_suitable(worker);
+           can_store(state, worker, kAmpleSpaceFactor * reference.size) && is_suitable(worker) && keeps_domains(worker);
   });
   if (target != nullptr) add_copy_order(state, location, file, *target);
 }
