@@ -93,4 +93,7 @@ of a fermionic loss counts (L / 8)^2 times, which multiplies its faded share by 
 Five of them had reached 1.28e6 terms, and the largest ratio there is that of 3x4. Separate sums of the losses for each length failed. A term's addend is the difference of its branches and of its kept
 part, and those telescope between lengths: the sums were up to 100 times the whole loss, and hardly changed with the budget.
 
-**Tests.** `CorrectionSeriesTest.LossFadesWithTheSixthPowerOfAStringLengthAbove8`.
+Six quenches of 9 to 12 sites were drawn after that form was frozen, and run with 1.28e6 terms. Their largest error / bar fell from 1.05 to 0.80, that of a spin correlation on 2x5. All 288 steps stay
+trusted to 0.01, and 279 instead of 286 to 0.001. The 3x4 quench at 5.12e6 terms is within 0.19 bars. The 12x12 quench still trusts 48 steps to 0.01 at 1e7 terms. Spin references have no such weight.
+
+**Tests.** `CorrectionSeriesTest.LossFadesWithTheSixthPowerOfAStringLengthAbove8`, and the slow `tests/faults/physics/long_strings_exceed_budget_bar.py`, whose error fell from 1.16 to 0.72 bars.

@@ -5,6 +5,9 @@
 #include <cmath>
 #include <vector>
 
+#include <boost/pending/disjoint_sets.hpp>
+
+#include "accuracy/correction/step_circuit.h"
 #include "circuit/states/prepared_state.h"
 
 // The error bars of budgets scale with the reference values of the lost strings, and all budgets lose the same long
@@ -19,31 +22,60 @@ constexpr size_t kMaxSpinClusterSize = 2;
 constexpr size_t kMaxFermionClusterSize = 4;
 constexpr double kExpectationResolution = 1e-6;
 
-// Tests whether a state is a product of small pure clusters. Qubit q has the modes 2q and 2q + 1 of the basis.
+// Tests whether a state is a product of small pure clusters, each of which the gates connect. Qubit q has the modes 2q
+// and 2q + 1 of the initial basis.
 class ClusterAnalyzer {
  public:
-  ClusterAnalyzer(const PreparedState& state, const Basis& basis) : state_(state), basis_(basis) {
-    for (const PauliString& mode : basis.modes) mode_parities_.push_back(state.get_parities(mode));
+  ClusterAnalyzer(const PreparedState& state, const Program& program)
+      : state_(state),
+        program_(program),
+        basis_(*program.initial_basis),
+        first_qubits_(basis_.get_qubit_count(), kUnassigned) {
+    for (const PauliString& mode : basis_.modes) mode_parities_.push_back(state.get_parities(mode));
   }
 
-  bool has_only_pure_clusters(size_t max_cluster_size) {
-    std::vector<bool> is_assigned(basis_.get_qubit_count());
-    for (size_t first = 0; first < is_assigned.size(); ++first) {
-      if (is_assigned[first]) continue;
+  // Can be called once.
+  bool has_only_local_clusters(size_t max_cluster_size) {
+    return assign_clusters(max_cluster_size) && are_clusters_connected();
+  }
+
+ private:
+  static constexpr size_t kUnassigned = SIZE_MAX;
+
+  // Returns false if a qubit is in no pure cluster of at most `max_cluster_size` qubits.
+  bool assign_clusters(size_t max_cluster_size) {
+    const size_t qubit_count = first_qubits_.size();
+    for (size_t first = 0; first < qubit_count; ++first) {
+      if (first_qubits_[first] != kUnassigned) continue;
       std::vector<size_t> cluster{first};
       while (!is_pure_cluster(cluster)) {
         if (cluster.size() == max_cluster_size) return false;
         size_t partner = cluster.back() + 1;
-        while (partner < is_assigned.size() && (is_assigned[partner] || !are_correlated(first, partner))) ++partner;
-        if (partner == is_assigned.size()) return false;
-        is_assigned[partner] = true;
+        while (partner < qubit_count && (first_qubits_[partner] != kUnassigned || !are_correlated(first, partner)))
+          ++partner;
+        if (partner == qubit_count) return false;
         cluster.push_back(partner);
       }
+      for (const size_t qubit : cluster) first_qubits_[qubit] = first;
     }
     return true;
   }
 
- private:
+  [[nodiscard]] bool are_clusters_connected() const {
+    boost::disjoint_sets_with_storage<> components(first_qubits_.size());
+    for (const CompiledGate* gate : correction::list_rotations(get_first_repetition(program_))) {
+      for (const size_t mode : gate->generator) {
+        for (const size_t other_mode : gate->generator) {
+          if (first_qubits_[mode / 2] == first_qubits_[other_mode / 2]) components.union_set(mode / 2, other_mode / 2);
+        }
+      }
+    }
+    for (size_t qubit = 0; qubit < first_qubits_.size(); ++qubit) {
+      if (components.find_set(qubit) != components.find_set(first_qubits_[qubit])) return false;
+    }
+    return true;
+  }
+
   // `mode_mask` has two bits for each of the ascending `qubits`, which select its modes.
   double compute_expectation_magnitude(std::span<const size_t> qubits, uint32_t mode_mask) {
     uint64_t parities = 0;
@@ -82,7 +114,9 @@ class ClusterAnalyzer {
   }
 
   const PreparedState& state_;
+  const Program& program_;
   const Basis& basis_;
+  std::vector<size_t> first_qubits_;  // By qubit: the lowest one of its cluster.
   std::vector<uint64_t> mode_parities_;
   ModeList modes_;
   PauliString string_;
@@ -109,7 +143,7 @@ bool is_calibrated_fermion_state(const PreparedState& state, const Program& prog
   const Basis& basis = *program.initial_basis;
   const bool is_gaussian = state.make_orbit_evaluator(basis, {}) != nullptr;
   return is_gaussian || is_pure_qubit_product(state, basis.get_qubit_count()) ||
-         ClusterAnalyzer(state, basis).has_only_pure_clusters(kMaxFermionClusterSize);
+         ClusterAnalyzer(state, program).has_only_local_clusters(kMaxFermionClusterSize);
 }
 
 }  // namespace
@@ -121,7 +155,7 @@ bool has_calibrated_error_bars(const Program& program) {
     if (state == nullptr || state->is_diagonal_product() || state->is_sampled()) return true;
     return basis.algebra == Algebra::kMajorana
                ? is_calibrated_fermion_state(*state, program)
-               : ClusterAnalyzer(*state, basis).has_only_pure_clusters(kMaxSpinClusterSize);
+               : ClusterAnalyzer(*state, program).has_only_local_clusters(kMaxSpinClusterSize);
   });
 }
 

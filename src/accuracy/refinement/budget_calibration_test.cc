@@ -52,8 +52,13 @@ TEST(BudgetCalibrationTest, AcceptsGaussianStatesAndFermionPairs) {
   for (const char* occupations :
        {R"("neel")", R"({"densities": {"up": 0.4, "down": 0.2}})", R"({"fermi_sea": {"up": 3, "down": 1}})",
         R"({"fermi_sea": {"up": 3, "down": 2, "temperature": 0.5}})",
-        R"({"singlets": [[0, 4]], "triplets": [[1, 2]]})"})
+        R"({"singlets": [[0, 3]], "triplets": [[1, 2]]})"})
     EXPECT_TRUE(is_calibrated_hubbard_job(occupations)) << occupations;
+}
+
+TEST(BudgetCalibrationTest, RejectsPairsWithoutABond) {
+  EXPECT_FALSE(is_calibrated_spin_job(R"({"singlets": [[0, 8]]})"));
+  EXPECT_FALSE(is_calibrated_hubbard_job(R"({"singlets": [[0, 5]]})"));
 }
 
 TEST(BudgetCalibrationTest, RejectsAnInteractingFermionCluster) {
