@@ -31,3 +31,15 @@ other was tried.
 
 I first froze the form without V. Of 400 further jobs, it missed 2 instead of 5, by 1.74 and 1.06 bars. In the worse one, the current of a domain wall, the plain values agree too, so P is small. V covers both, with 0.93
 and 0.62 bars. That job is `test_current_at_a_domain_wall_of_a_ring_with_distant_bonds`.
+
+## Cost, on jobs that were drawn after the final form
+
+Cells have 0.8.0 and then the present bars, which include the fix of [bug 1522](bug-1522-cutoff-bar-in-graph-state.md). Times are processor seconds of one run on a loaded machine.
+
+| Jobs | With a miss | Largest error / bar | Median bar / error | Trusted repetitions | Seconds |
+|---|---|---|---|---|---|
+| 320 lists of the four families above | 2, 0 | 1.20, 0.89 | 49, 58 | 390, 342 to 0.01; 1,267, 1,131 to 0.1 | 123, 125 |
+| 21 tolerance jobs of `independent_families` that report a cutoff | 0 now | 0.88 now | 6.1 now | 183, 171 | 41, 43 |
+| 11 that report a budget | 0 now | 0.51 now | 17 now | 231, 230 | 36, 32 |
+
+Coarse bars of Hubbard quenches widen most. With cutoffs from 1e-4 on 6x6, R P alone multiplies those of the twelfth step by 1 to 3.3, where they were already above 0.03.
