@@ -13,5 +13,6 @@
 - **Rejected:** `min_worker_count` as that bound. It is twice the failed count, so a run that has failed on 32 workers
   could never drop one of 64.
 - **Tests:** `ResizingTest`; `straggler_eviction_exceeds_index_ceiling.py`, which is slow.
+  On a loaded machine the script's job needed 323 s, more than its 170 s, in one attempt without a resize.
 - **Cost:** Without a spare worker, such a run proceeds at the straggler's pace. A new leader does not know
   `outgrown_bytes`, so an eviction that the forecast permits can fail once under each leader.

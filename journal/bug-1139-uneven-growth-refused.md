@@ -18,5 +18,5 @@
 - **Tests:** `MemoryFallbackTest`, `BalanceTest.TheRandomHashReplacesThePlannedMapOfACheckpoint`, `UniformMapTest`,
   `tests/cluster/test_uneven_growth.py`; `uneven_growth_causes_memory_refusal.py`, which is slow.
 - **Cost:** A true refusal or pause of a spread run takes one more attempt, of one step if that step has a checkpoint.
-  Under the uniform map most branches cross; bug 311 measured 34 to 54 s instead of 15 to 20 s. `worker --random-hash` now
+  Under the uniform map most branches cross; bug 311's job took two to five times as long. `worker --random-hash` now
   applies to the layer rule and to term budgets too.

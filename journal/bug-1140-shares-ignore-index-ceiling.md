@@ -12,5 +12,6 @@
   the first two fallbacks of one for memory: the step's own checkpoint, and the uniform map (bug 1139).
 - **Tests:** `ShareBalancerTest`, `ResizingTest`, `MemoryFallbackTest`, `tests/cluster/test_uneven_growth.py`;
   `slow_worker_causes_index_ceiling_refusal.py` and `larger_worker_causes_index_ceiling_refusal.py`, which are slow.
+  On a loaded machine the first one's job succeeded after 229 s, more than the script's 170 s.
 - **Cost:** Near the ceiling, a slow member keeps its terms until a worker can replace it. A true refusal of a spread run
   for the ceiling takes three more attempts, which reserve all memory of its workers.

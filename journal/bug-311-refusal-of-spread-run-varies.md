@@ -14,7 +14,12 @@
   above the mean. The cutoffs 9.3e-5 and 8.9e-5 succeeded twice each, and 8.6e-5 was refused twice, but with different
   counts on the failing worker. So it moves the limit, and is not shown to make it reproducible. It took 34 and 54 s
   instead of 15 to 20 s, on a loaded machine.
-- **Not built:** That retry. A restore keeps the checkpoint's labels, so it needs a recomputation or a change of the
-  restore, and the replay of a refused operator would have to use the same map.
-- **Test:** `tests/faults/capacity/refusal_of_spread_run_varies.py`, an expected failure. It can pass: one of the three
-  runs had no pair that differed, and so had one of two further runs. The other had a refusal at 9.99e-5.
+- **Built:** That retry, as the uniform map of bug 1139. On a loaded machine, all eight jobs at four cutoffs from 9.8e-5 to
+  9.13e-5 then succeeded, three of them under the uniform map. Both jobs at 8.6e-5 were refused. Between these the outcome
+  still varies: at 8.9e-5 the default was refused once in two runs, at 8.8e-5 in its only run, and the job with
+  `resources.workers` in none of three. Jobs that ended under the uniform map took 78 to 126 s, and the others 15 to 33 s.
+- **Remaining cause:** Not the map. In a refused run at 8.8e-5, the uniform map's failing worker reached the limit at
+  5.17e6 terms, while workers of other attempts reached it at 5.9e6 to 6.06e6. The likely cause is buffers whose size
+  depends on the timing of threads and peers, as in bug 312; that was not measured.
+- **Test:** `tests/faults/capacity/refusal_of_spread_run_varies.py`, an expected failure that can pass. Its cutoffs have moved
+  to the new limit, and it has not been run whole with them.

@@ -1,6 +1,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "partition/planner.h"
 #include "reference/expectations.h"
 #include "reference/hubbard_quench.h"
@@ -68,7 +70,12 @@ TEST_F(BalanceTest, PlannedMapSurvivesResizingAndRestoring) {
 
 // Bug 1139.
 TEST_F(BalanceTest, TheRandomHashReplacesThePlannedMapOfACheckpoint) {
-  ThreadCluster cluster(program_, make_cluster_options(2));
+  // All terms have one label, so no assignment of the partitions can spread them.
+  ThreadClusterOptions uneven_options = make_cluster_options(2);
+  uneven_options.fixed_map =
+      make_random_map(program_->initial_basis->modes.size(), kDefaultPartitionCount, std::vector<double>{1, 1});
+  std::ranges::fill(uneven_options.fixed_map->mode_labels, 0);
+  ThreadCluster cluster(program_, uneven_options);
   cluster.advance_steps(kPlannedStepCount);
   const SavedOperator saved = cluster.save_operator();
   ThreadClusterOptions options = make_cluster_options(5);

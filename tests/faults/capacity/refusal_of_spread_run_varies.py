@@ -8,7 +8,7 @@ The limiting cutoff varies between runs, so the script runs both jobs at cutoffs
 from capacity_helpers import IS_CONTROL, build_floquet_job, describe_result, exit_with_verdict, run_job, start_cluster
 
 WORKER_COUNT, MEMORY_MIB, TIMEOUT_SECONDS = 3, 150, 400
-CUTOFFS = [1.2e-4] if IS_CONTROL else [1.03e-4 * 0.99**index for index in range(13)]
+CUTOFFS = [1.2e-4] if IS_CONTROL else [9.4e-5 * 0.99**index for index in range(9)]
 
 
 def run_floquet_job(cluster, cutoff, **fields):
