@@ -770,3 +770,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1620](bug-1620-full-disk-loses-failure-domain.md): after a disk had been full, saved layers kept losing their copy in its failure domain
 - [1621](bug-1621-replacement-copy-is-deleted.md): the copies that were to relieve two full disks were deleted as surplus
 - [1622](bug-1622-competing-copy-stays-in-one-rack.md): competing copies put every saved layer into one failure domain
+- [1623](bug-1623-dropped-reports-leave-unknown-files.md): dropped reports leave unknown files after a change of leader

@@ -21,4 +21,4 @@
   and the coordinators at 62 MiB.
 - **Cost:** Three optional fields of the control protocol. Each final report is encoded once more, to measure it. A sweep
   with large results on small workers is saved more often. If a worker's results outpace the saves and the leader is
-  lost, the dropped runs are computed again.
+  lost, the dropped runs are computed again, and their kept operators stay as unknown files (bug 1623).
