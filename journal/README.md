@@ -771,3 +771,5 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1621](bug-1621-replacement-copy-is-deleted.md): the copies that were to relieve two full disks were deleted as surplus
 - [1622](bug-1622-competing-copy-stays-in-one-rack.md): competing copies put every saved layer into one failure domain
 - [1623](bug-1623-dropped-reports-leave-unknown-files.md): dropped reports leave unknown files after a change of leader
+- [1504](bug-1504-switch-needs-memory.md): with many initial states, the switch to the layer rule needs more memory than single gates
+- [1660](bug-1660-slowest-disks-count-as-hung.md): disks below 0.35 MB/s count as hung

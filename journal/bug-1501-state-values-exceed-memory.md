@@ -6,6 +6,5 @@
 - **Fix:** They are a cache in chunks of 32 KiB (`ExpectationCache`). A sum evaluates the terms of an evicted chunk from their keys, and
   caches them again if memory is free. The sums are in fixed point, so no bit changes.
 - **Rejected:** A fixed limit without eviction, which would slow down every job with many states, whatever its memory.
-- **Open:** Another tester found that the switch itself still needs more memory with many states: 5,000 were refused at 130 MiB and 20,000 at
-  220 MiB, where single gates fit. Both engines' evaluators exist at that moment (inferred).
+- **Open:** [Bug 1504](bug-1504-switch-needs-memory.md).
 - **Tests:** `ValuesInManyStatesAreACache`, and the slow `many_states_exceed_memory.py`.

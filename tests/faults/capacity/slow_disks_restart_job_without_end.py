@@ -16,7 +16,7 @@ from capacity_helpers import END_STATES, IS_CONTROL, build_chain_job, exit_with_
 from cluster_helpers import BINARY, LocalCluster, run_shell, wait_until
 
 WORKER_NAMES = ("worker-0", "worker-1")
-WRITE_BYTES_PER_SECOND = 1_000_000
+WRITE_BYTES_PER_SECOND = int(os.environ.get("PAULIMESH_WRITE_BYTES_PER_SECOND", "1000000"))
 MAX_RESTART_COUNT = 3
 TIMEOUT_SECONDS = 240
 
