@@ -187,6 +187,7 @@ time; the [manual](../README.md#manual) describes the present one. The index has
 - [Existing tests that 0.4.0 changed](changed-tests-0.4.md)
 - [The known losses of 0.6.0, row by row](lost-data-rows.md)
 - [Promises and admitted bugs of 0.7.0](promises-0.7.md)
+- [The main job of 0.9.0 through faults on separate machines](limits-0.9.md)
 - [Review of the changed tests of 0.7.0](changed-tests-0.7.md)
 
 ## Bugs
