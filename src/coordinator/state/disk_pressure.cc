@@ -20,7 +20,8 @@ constexpr double kReliefSeconds = 4;
 constexpr double kSavedBytesPerTerm = 45;
 constexpr double kSavedBytesPerGradientTerm = 70;
 // A disk stays full until it has this multiple of a member's saves, so that moving them off it does not end that.
-constexpr double kRecoveredDiskFactor = 4;
+constexpr double kRecoveredDiskFactor = 2;
+constexpr double kSavedFileCount = 4;  // For each member: two copies of two layers.
 // A run with less work ends before its first save.
 constexpr double kMinSavedThreadSeconds = 60;
 
@@ -74,8 +75,10 @@ void release_incomplete_save(ClusterState& state, ActiveAttempt& attempt) {
 bool has_full_disk(const MemberState& member) {
   if (!member.report || !member.report->lacks_disk_space) return false;
   const WorkerState& worker = *member.worker;
-  const double required_bytes =
-      kSavedBytesPerTerm * member.share * static_cast<double>(member.report->stored_term_count);
+  double required_bytes = kSavedBytesPerTerm * member.share * static_cast<double>(member.report->stored_term_count);
+  // Terms can compress much better than that.
+  if (const auto& part = member.report->saved_part; part && part->term_file.size > 0)
+    required_bytes = std::min(required_bytes, kSavedFileCount * static_cast<double>(part->term_file.size));
   return !worker.report.disk_error.empty() || member.report->obstacle == StallCause::kFinalWrite ||
          static_cast<double>(worker.report.disk_free_bytes) <=
              required_bytes * (worker.disk_pressure.is_full ? kRecoveredDiskFactor : 1);

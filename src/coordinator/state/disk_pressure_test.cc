@@ -83,7 +83,7 @@ TEST_F(DiskPressureTest, AFullDiskGetsNoCopyBackUntilItIsEmptied) {
   const WorkerState& worker = cluster.state.workers.at("w0");
   EXPECT_FALSE(cluster.run_until([&] { return !worker.files_to_copy.empty(); }, 50));
   ASSERT_TRUE(worker.disk_pressure.is_full);
-  cluster.workers.at("w0").disk_bytes = 100 * kLayerBytes;
+  cluster.workers.at("w0").disk_bytes = 8 * kLayerBytes;
   cluster.advance_time(3);
   EXPECT_FALSE(cluster.run_until([&] { return !is_in_two_domains(job_id); }, 50));
 }
