@@ -764,6 +764,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1544](bug-1544-slurm-full-shared-disk-loses-layers.md): under Slurm, a full shared disk let the requeue erase every saved layer
 - [1523](bug-1523-default-rule-for-long-strings.md): the default layer rule had larger errors for long strings
 - [1560](bug-1560-factors-crash-in-prepared-eigenstates.md): a correlation in Pauli eigenstates that are given as Bloch vectors crashed the process
+- [1681](bug-1681-long-commutator-is-slow.md): the gradient of a long generator at the angle 0 took 170 times as long as in 0.8.0
 - [1640](bug-1640-swapped-directory-is-called-outdated.md): `machine start` called the latest directory outdated after it had swapped paths with its original
 - [1641](bug-1641-live-coordinators-overwrite-backup.md): a backup imported the deletion of its job from a deleted cluster's coordinators
 - [1642](bug-1642-extension-gives-up-previous-result.md): `extend` after a cancellation gave up an operator whose disks were missing

@@ -22,8 +22,8 @@
 
 ## What remains
 
-- A generator of many qubits at a Clifford angle, followed by rotations of 17 or more of its qubits, has neither form. Its commutator is a product over
-  clusters, which would need the clusters and the Clifford frame of the state. That was not built.
+- A generator of many qubits at a Clifford angle, followed by rotations of 17 or more of its qubits, has neither form if gates connect those qubits.
+  Otherwise it has factors ([bug 1681](bug-1681-long-commutator-is-slow.md)).
 - With error bars, each step traces paths in the shifted states, so they stay in memory. Beyond 64 MiB the commutators take over, which have 64 MiB too.
   A deep Gaussian network on hundreds of qubits can exceed both. Its preparation is then truncated, and the bars include that.
 - **Test:** `test_gradient_changes_no_value_if_a_rotation_has_no_short_commutator_and_no_shifted_state`, an expected failure.

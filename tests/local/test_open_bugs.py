@@ -36,6 +36,8 @@ def test_gradient_changes_no_value_if_a_rotation_has_no_short_commutator_and_no_
     """A quarter turn of the first gate joins 18 qubits in one cluster, and its propagated generator has 2^18 terms."""
     gates = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(2, 20)), "parameter": "a"}]
     gates += [{"pauli": f"X{qubit}", "angle": 0.3} for qubit in range(2, 20)] + [{"pauli": "Z0 Z1", "angle": 0.5}]
+    # These Clifford gates leave the generator a single factor.
+    gates += [{"gate": "cx", "qubits": [qubit, qubit + 1]} for qubit in range(2, 19)]
     job = {
         "qubits": 20,
         "prepare": {"gates": gates},

@@ -190,3 +190,23 @@ def test_gradient_of_a_deep_givens_network_is_exact_in_little_memory(run_job: Ru
     (point,) = run_job(job | {"gradient": True}, "--memory", "48M")["points"]
     assert get_final_values(point) == pytest.approx(get_final_values(run_job(job)["points"][0]), abs=1e-12)
     assert [point["gradients"][0]["a"]] == pytest.approx(compute_difference_quotients(run_job, job, "a"), abs=1e-6)
+
+
+def test_derivative_by_a_long_generator_at_the_angle_0_is_exact(run_job: RunJob) -> None:
+    """The propagated generator has 2^19 terms, but 20 factors of at most 2 terms (bug 1681)."""
+    qubits = range(1, 20)
+    gates: list[Job] = [{"pauli": "Z0 " + " ".join(f"Z{qubit}" for qubit in qubits), "parameter": "a"}]
+    gates += [{"pauli": f"X{qubit}", "angle": 0.3} for qubit in qubits]
+    job = {
+        "qubits": 22,
+        "prepare": {"gates": [*gates, {"pauli": "Z20 Z21", "angle": 0.5}]},
+        "circuit": {"gates": [{"pauli": "X21", "angle": 0.1}]},
+        "initial_states": ["+" + "0" * 19 + "+0"],
+        "observable": [{"pauli": "Y20", "coefficient": 1}, {"pauli": "Y0", "coefficient": 0.5}],
+        "parameters": [{"a": 0}],
+        "truncation": {"cutoff": 0, "max_weight": 1},
+        "gradient": True,
+    }
+    (point,) = run_job(job)["points"]
+    assert point["values"][0][0] == pytest.approx(np.sin(0.5), abs=1e-12)
+    assert point["gradients"][0]["a"] == pytest.approx(0.5, abs=1e-12)

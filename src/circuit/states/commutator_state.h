@@ -30,4 +30,21 @@ std::shared_ptr<const PreparedState> make_commutator_state(std::shared_ptr<const
                                                            std::shared_ptr<const PropagatedGenerator> generator,
                                                            double sign);
 
+// The part of U G U+ on a set of qubits.
+struct GeneratorFactor {
+  std::vector<uint64_t> qubit_mask;
+  std::shared_ptr<const PropagatedGenerator> terms;
+};
+
+// Returns the factors of U G U+ for the rotation with `index` on the sets of qubits that the nonzero angles connect.
+// The list is empty if there is only one factor, or if propagate_generator fails for one.
+std::vector<GeneratorFactor> propagate_generator_factors(std::span<const Rotation> rotations, size_t index,
+                                                         uint32_t qubit_count, size_t max_term_count,
+                                                         double& operation_count);
+
+// The same as make_commutator_state, for a `state` that those rotations have prepared from a product state.
+std::shared_ptr<const PreparedState> make_factorized_commutator_state(std::shared_ptr<const PreparedState> state,
+                                                                      std::vector<GeneratorFactor> factors,
+                                                                      double sign);
+
 }  // namespace paulimesh

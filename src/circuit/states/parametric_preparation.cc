@@ -96,11 +96,23 @@ class ShiftedStateBuilder {
     for (const double sign : {1, -1}) {
       for (const auto& state : point_states_) states.push_back(make_commutator_state(state, generator, sign));
     }
-    generator_byte_count_ +=
-        count_state_bytes(states) + generator->size() * (sizeof(GeneratorTerm) + 64 + shifted_.qubit_count / 4);
-    if (generator_byte_count_ > kMaxPreparedStateBytes) return false;
-    append_states(states, true);
-    return true;
+    return append_commutator_states(states, generator->size());
+  }
+
+  bool append_factorized_commutator() {
+    const auto is_product = [](const InitialState& state) { return !state.recipe || state.recipe->is_product(); };
+    if (!std::ranges::all_of(shifted_.initial_states, is_product)) return false;
+    const std::vector<GeneratorFactor> factors =
+        propagate_generator_factors(shifted_.bound_rotations, shifted_.rotation_indices.back(), shifted_.qubit_count,
+                                    kMaxGeneratorTermCount, generator_operation_count_);
+    if (factors.empty()) return false;
+    PreparedStates states;
+    for (const double sign : {1, -1}) {
+      for (const auto& state : point_states_) states.push_back(make_factorized_commutator_state(state, factors, sign));
+    }
+    size_t term_count = 0;
+    for (const GeneratorFactor& factor : factors) term_count += factor.terms->size();
+    return append_commutator_states(states, term_count);
   }
 
   bool append_shifted_states() {
@@ -112,6 +124,14 @@ class ShiftedStateBuilder {
     uint64_t byte_count = 0;
     for (const auto& state : states) byte_count += state->get_byte_count();
     return byte_count;
+  }
+
+  bool append_commutator_states(const PreparedStates& states, size_t term_count) {
+    generator_byte_count_ +=
+        count_state_bytes(states) + term_count * (sizeof(GeneratorTerm) + 64 + shifted_.qubit_count / 4);
+    if (generator_byte_count_ > kMaxPreparedStateBytes) return false;
+    append_states(states, true);
+    return true;
   }
 
   bool append_resident_states() {
@@ -230,7 +250,7 @@ std::shared_ptr<const ShiftedStates> prepare_shifted_states(const ParametricPrep
     shifted->light_cones.push_back(compute_light_cone(std::span(shifted->bound_rotations).subspan(index), qubit_count));
     shifted->rotation_indices.push_back(index);
     if (!builder.append_commutator(preferred_term_count) && !builder.append_shifted_states() &&
-        !builder.append_commutator(kMaxGeneratorTermCount))
+        !builder.append_factorized_commutator() && !builder.append_commutator(kMaxGeneratorTermCount))
       return nullptr;
   }
   return shifted;
