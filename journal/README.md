@@ -703,6 +703,7 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1520](bug-1520-preparation-gradient-bar.md): a derivative by an angle of `prepare` misses its bar, with the tolerance met
 - [1521](bug-1521-budget-bar-in-entangled-state.md): term budgets report a tolerance as met 8 bars off, in an entangled state
 - [1522](bug-1522-cutoff-bar-in-graph-state.md): cutoffs report 0 in a graph state, with the tolerance met
+- [1680](bug-1680-mixed-qubit-beside-graph-state.md): one mixed qubit disables the allowance for a graph state
 - [1130](bug-1130-saved-points-fill-worker-memory.md): workers keep a sweep's later results outside any budget while its first point runs
 - [1131](bug-1131-slow-disks-restart-job.md): on disks of 1 to 5 MB/s, each save counts as a hung disk and restarts the job
 - [1132](bug-1132-straggler-eviction-exceeds-ceiling.md): evicting a straggler exceeds the index ceiling, and the run restarts without end

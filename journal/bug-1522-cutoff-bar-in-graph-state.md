@@ -22,6 +22,5 @@ signal is invisible: the tester's tolerance jobs take 2 to 8 s instead of 0.1 to
 
 **Not covered.**
 
-- A mixture of 0s and 1s counts as lacking nothing, even after the circuit's Clifford gates have correlated it.
 - Only the first repetition's basis is measured, and no shifted state of a gradient.
 - The terms that another part of the observable adds count as evidence, which lowers the allowance.

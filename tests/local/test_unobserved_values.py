@@ -75,3 +75,19 @@ def test_bar_covers_the_signal_of_a_graph_state_that_the_circuit_creates(run_job
     job |= {"circuit": {"gates": preparation + step * step_count}, "accuracy": {"tolerance": 0.1}}
     (point,) = run_job(job)["points"]
     assert abs(point["estimates"][0][0] - compute_graph_values(*quench, step_count)[-1]) <= point["errors"][0][0] <= 0.1
+
+
+@pytest.mark.large
+def test_bar_covers_the_signal_of_a_graph_state_beside_a_mixed_qubit(run_job):
+    """The initial state is a mixture of 0s and 1s, and no gate acts on its mixed qubit (bug 1680)."""
+    quench, step_count = ((1, 3, 4, 5), math.pi / 60, 0.1), 17
+    job, preparation, step = build_graph_quench(*quench)
+    hadamards = [{"gate": "h", "qubits": [qubit]} for qubit in range(GRAPH_QUBIT_COUNT)]
+    job |= {
+        "qubits": GRAPH_QUBIT_COUNT + 1,
+        "initial_states": ["0" * GRAPH_QUBIT_COUNT + "m"],
+        "circuit": {"gates": hadamards + preparation + step * step_count},
+        "accuracy": {"tolerance": 0.1},
+    }
+    (point,) = run_job(job)["points"]
+    assert abs(point["estimates"][0][0] - compute_graph_values(*quench, step_count)[-1]) <= point["errors"][0][0] <= 0.1
