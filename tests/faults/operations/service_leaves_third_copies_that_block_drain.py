@@ -8,13 +8,14 @@ With --control, the script deletes the surplus copies of each drained and stoppe
 """
 
 import collections
+import os
 import shutil
 import subprocess
 import sys
 
 from deployment_helpers import IS_CONTROL, Deployment, build_job, wait_until
 
-FILL_FRACTION = 0.45
+FILL_FRACTION = float(os.environ.get("PAULIMESH_FILL_FRACTION", "0.45"))
 
 
 def get_worker_directory(name):
