@@ -34,6 +34,7 @@ order, after ten steps of 0.05. The Ising state is tilted, after eight steps of 
 
 - The time goes into the images of the orbits, and 4% into the elimination. One table of all images took 820 MiB in the fourth row, so the groups are divided
   into batches, at no cost in time.
+- A model tester measured 85 times the product's time in a doped mixture on 4x4 (0.02 s against 1.75 s at the cutoff 1e-4), and 7 to 12 times its terms.
 - A tilted state has a single group, which one thread of one worker evaluates. A very large job of nearby sites can thus be refused where its product fitted.
 - In 60 random jobs on 4 to 8 qubits, the values at the cutoffs 0 and 1e-12 were within 3e-12 of dense matrices. At four cutoffs from 3e-3 to 1e-4, the geometric
   mean of the RMS error was in the median 0.64 times that of 0.8.0. It was above 1.15 times in 8 jobs, and at most 2.2 times, on four spins.
