@@ -777,3 +777,4 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1504](bug-1504-switch-needs-memory.md): with many initial states, the switch to the layer rule needs more memory than single gates
 - [1660](bug-1660-slowest-disks-count-as-hung.md): disks below 0.35 MB/s count as hung
 - [1440](bug-1440-drain-lacks-space.md): a drain lacks space although the remaining disks could hold all copies
+- [1682](bug-1682-distant-correlation-from-singlets.md): a term budget met its tolerance falsely for a distant correlation from singlets

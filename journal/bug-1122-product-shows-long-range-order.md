@@ -51,3 +51,6 @@ These still propagate the product. With `accuracy` or a list of cutoffs they hav
 | Gradients | The backward pass starts from a state. That of a factor would start from the other factor times the state, which is no product state |
 
 **Test:** `test_propagated_product_shows_no_long_range_order`, an expected failure.
+
+A model tester found a higher cost than the above: in a doped mixture on 4x4 sites, the factors took 1.75 processor seconds instead of 0.02. They had
+7 to 12 times the product's terms.

@@ -146,6 +146,14 @@ bool is_calibrated_fermion_state(const PreparedState& state, const Program& prog
          ClusterAnalyzer(state, program).has_only_local_clusters(kMaxFermionClusterSize);
 }
 
+bool is_calibrated_spin_state(const PreparedState& state, const Program& program) {
+  // As for fermions, the bars miss a correlation's error in a state of pairs; see
+  // journal/bug-1682-distant-correlation-from-singlets.md.
+  const bool has_correlation = std::ranges::any_of(
+      program.observable, [](const CompiledTerm& term) { return term.modes.front() / 2 != term.modes.back() / 2; });
+  return ClusterAnalyzer(state, program).has_only_local_clusters(has_correlation ? 1 : kMaxSpinClusterSize);
+}
+
 }  // namespace
 
 bool has_calibrated_error_bars(const Program& program) {
@@ -153,9 +161,8 @@ bool has_calibrated_error_bars(const Program& program) {
   return std::ranges::all_of(program.prepared_states, [&](const std::shared_ptr<const PreparedState>& state) {
     // The noise of a Gibbs state's chains inflates the error bars of cutoffs (journal/thermal-states.md).
     if (state == nullptr || state->is_diagonal_product() || state->is_sampled()) return true;
-    return basis.algebra == Algebra::kMajorana
-               ? is_calibrated_fermion_state(*state, program)
-               : ClusterAnalyzer(*state, program).has_only_local_clusters(kMaxSpinClusterSize);
+    return basis.algebra == Algebra::kMajorana ? is_calibrated_fermion_state(*state, program)
+                                               : is_calibrated_spin_state(*state, program);
   });
 }
 
