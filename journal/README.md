@@ -778,3 +778,5 @@ The open ones are the [known issues](../README.md#known-issues). A script in `te
 - [1660](bug-1660-slowest-disks-count-as-hung.md): disks below 0.35 MB/s count as hung
 - [1440](bug-1440-drain-lacks-space.md): a drain lacks space although the remaining disks could hold all copies
 - [1682](bug-1682-distant-correlation-from-singlets.md): a term budget met its tolerance falsely for a distant correlation from singlets
+- [1684](bug-1684-distant-correlation-from-neel.md): a term budget misses a distant correlation from the Neel state by 1.2 bars
+- [1661](bug-1661-thread-start-under-address-limit.md): under `ulimit -v`, a failed thread start paused or ended a job

@@ -31,7 +31,9 @@ JobOutcome LocalRunner::run_job() {
 }
 
 void LocalRunner::execute_concurrently() {
-  std::vector<std::jthread> threads(concurrency_limit_);
+  // The runs need most of a limit on threads or address space themselves.
+  constexpr uint64_t kThreadLimitDivisor = 4;
+  std::vector<std::jthread> threads(std::min<uint64_t>(concurrency_limit_, get_thread_limit() / kThreadLimitDivisor));
   for (std::jthread& thread : threads) thread = std::jthread(&LocalRunner::execute_queued_runs, this);
   threads.clear();
   if (failure_) std::rethrow_exception(failure_);

@@ -6,6 +6,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/thread_start.h"
+
 namespace paulimesh {
 namespace {
 
@@ -18,7 +20,9 @@ constexpr double kMaxUsualPausedFraction = 0.1;
 
 }  // namespace
 
-PauseMeter::PauseMeter() : thread_([this](const std::stop_token& stop_token) { measure_pauses(stop_token); }) {}
+PauseMeter::PauseMeter()
+    : thread_(start_attempt_thread<std::jthread>(
+          [this](const std::stop_token& stop_token) { measure_pauses(stop_token); })) {}
 
 void PauseMeter::measure_pauses(const std::stop_token& stop_token) {
   using Clock = std::chrono::steady_clock;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/heap_meter.h"
+#include "base/thread_start.h"
 #include "partition/planner.h"
 
 namespace paulimesh {
@@ -117,7 +118,7 @@ void MapPlanner::start_background_plan(MapRequest request) {
       return std::nullopt;
     }
   };
-  background_plan_ = std::async(std::launch::async, plan_first_map);
+  background_plan_ = start_async_task(plan_first_map);
 }
 
 std::optional<PlannedMap> MapPlanner::take_background_plan() {
