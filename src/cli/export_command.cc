@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "cli/output_file.h"
 #include "cli/previous_arguments.h"
+#include "engine/state/run_statistics.h"
 #include "job/operator_writer.h"
 #include "job/system_resources.h"
 
@@ -88,7 +89,8 @@ ExitCode stream_operator(const ExportArguments& arguments, const ExportSink& sin
   if (const std::optional<CapacityError>& error = completed.outcome.runs[0]->error) {
     print_error(error->message);
     if (completed.propagator == nullptr) return ExitCode::kRefused;
-    print_error(fmt::format("exporting the operator at layer {}", error->layer));
+    print_error(fmt::format("exporting the operator at layer {}",
+                            get_refused_circuit_layer(*error, completed.outcome.runs[0]->statistics)));
   }
   write_operator([&](const PauliTermVisitor& visitor) { completed.propagator->visit_terms(visitor); }, options, sink);
   return get_exit_code(completed.outcome.state);

@@ -72,6 +72,8 @@ bool LocalRun::advance_to_step(uint64_t step_index, const StepCallback& before_s
     return true;
   } catch (const CapacityExceeded& refusal) {
     outcome_.error = refusal.error;
+    if (propagator_)
+      outcome_.statistics.previous_level_layer_count = propagator_->get_statistics().previous_level_layer_count;
   } catch (const LimitExceeded& refusal) {
     if (is_observable_loaded_) throw;
     outcome_.error = {.kind = CapacityKind::kMemory,

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "job/metered_compiler.h"
+#include "job/system_resources.h"
 
 namespace paulimesh {
 

@@ -42,6 +42,22 @@ def test_gradient_sweep_equals_local_run(shared_cluster):
     assert any(result["points"][0]["gradients"][0].values())
 
 
+def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(shared_cluster):
+    """Bug 1123."""
+    layer_count = 8
+    job = {
+        "model": {"type": "ising", "size": [3, 4], "field": 1, "time_step": 0.2, "steps": 4},
+        "initial_states": ["0" * 12],
+        "observable": {"quantity": "spin", "site": 5},
+        "resources": {"partitions": 4, "partition_capacity": 750},
+        "accuracy": {"tolerance": 1e-5},
+    }
+    job_id = shared_cluster.submit_job(distribute_job(job, 2, interval_layers=3))
+    error = shared_cluster.wait_for_result(job_id, exit_code=3)["error"]
+    assert 0 < error["layer"] < layer_count
+    assert error == compute_reference(job)["error"]
+
+
 def test_refusal_keeps_operator_and_resume_completes(shared_cluster):
     capacity = 4 ** get_default_qubit_count() // 11
     resources = {"partitions": 8, "partition_capacity": capacity}

@@ -18,19 +18,6 @@ def test_propagated_product_shows_no_long_range_order(run_job):
     assert abs(moment - first_mean * second_mean) < 1e-3
 
 
-@mark_open_bug(1123)
-def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(run_job):
-    layer_count = 8
-    job = {
-        "model": {"type": "ising", "size": [3, 4], "field": 1, "time_step": 0.2, "steps": 4},
-        "initial_states": ["0" * 12],
-        "observable": {"quantity": "spin", "site": 5},
-        "resources": {"partitions": 1, "partition_capacity": 3000},
-        "accuracy": {"tolerance": 1e-5},
-    }
-    assert run_job(job, exit_code=3)["error"]["layer"] < layer_count
-
-
 @mark_open_bug(1300)
 def test_gradient_changes_no_value_if_a_rotation_has_no_short_commutator_and_no_shifted_state(run_job):
     """A quarter turn of the first gate joins 18 qubits in one cluster, and its propagated generator has 2^18 terms."""

@@ -60,3 +60,19 @@ def test_export_writes_the_refused_operator(run_job, build_hubbard_job, limited_
     layer = run_job(limited_job, exit_code=3)["error"]["layer"]
     expected = run_job(build_hubbard_job(step_count=layer // 5), subcommand="export")
     assert sorted(run_job(limited_job, subcommand="export", exit_code=3)["terms"]) == sorted(expected["terms"])
+
+
+def test_refusal_of_a_tolerance_job_names_a_layer_of_the_circuit(run_job):
+    """Bug 1123."""
+    layer_count = 8
+    job = {
+        "model": {"type": "ising", "size": [3, 4], "field": 1, "time_step": 0.2, "steps": 4},
+        "initial_states": ["0" * 12],
+        "observable": {"quantity": "spin", "site": 5},
+        "resources": {"partitions": 1, "partition_capacity": 3000},
+        "accuracy": {"tolerance": 1e-5},
+    }
+    result = run_job(job, exit_code=3)
+    assert 0 < result["error"]["layer"] < layer_count
+    assert f"layer {result['error']['layer']}" in result["error"]["message"]
+    assert "previous_level_layer_count" not in result["statistics"]

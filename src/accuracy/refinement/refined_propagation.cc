@@ -137,6 +137,7 @@ void RefinedPropagation::update_totals() {
   scheduler_.write_forecast(progress_);
   statistics_ = previous_totals_.previous_statistics;
   add_statistics(statistics_, runner_.get_statistics());
+  statistics_.previous_level_layer_count = previous_totals_.layer_offset;
 }
 
 uint64_t RefinedPropagation::get_peak_term_count() const {

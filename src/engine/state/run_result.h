@@ -152,6 +152,8 @@ struct RunStatistics {
   // The nominal nanoseconds of the correction's evaluations. They follow from the terms alone, so they are equal for
   // any workers and after any restore, and the levels of Program::accuracy may depend on them.
   uint64_t evaluation_work = 0;
+  // With Program::accuracy, the part of Progress::layer and CapacityError::layer that belongs to earlier levels.
+  uint64_t previous_level_layer_count = 0;
 };
 
 enum class CapacityKind : uint8_t { kPartitionCapacity, kIndexCeiling, kMemory };
@@ -186,7 +188,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStatistics, peak_term_count, 
                                                 symmetry_group_order, peak_memory_bytes, branch_count,
                                                 remote_branch_count, wire_bytes, exchange_count, rebalanced_term_count,
                                                 swept_term_count, derivative_term_count, max_worker_imbalance,
-                                                evaluation_work)
+                                                evaluation_work, previous_level_layer_count)
 NLOHMANN_JSON_SERIALIZE_ENUM(CapacityKind, {{CapacityKind::kPartitionCapacity, "partition_capacity"},
                                             {CapacityKind::kIndexCeiling, "index_ceiling"},
                                             {CapacityKind::kMemory, "memory"}})

@@ -24,4 +24,8 @@ void add_statistics(RunStatistics& total, const RunStatistics& run) {
   total.evaluation_work += run.evaluation_work;
 }
 
+uint64_t get_refused_circuit_layer(const CapacityError& error, const RunStatistics& statistics) {
+  return error.layer - std::min(error.layer, statistics.previous_level_layer_count);
+}
+
 }  // namespace paulimesh
