@@ -9,3 +9,44 @@ the choice of copy targets and the deletion of copies. Eight machines of 8 cores
    a term budget?
 2. Does the record of other users' small jobs keep the promises meanwhile?
 3. Do the surplus copies go afterwards, and does a kept result stay?
+
+## Results
+
+The machines were virtual, and their network is a software tunnel. Each cell is one run, with TLS. Both jobs of the second row ran together, with saves every
+10 s, beside the history recorder. All eight machines lost power after 33 s, three were cut off from 67 to 87 s, and one was destroyed after 103 s.
+
+| | `hubbard` at 9.2e-7: 6.6e9 terms at its peak | The same quench with a budget of 4e7 terms |
+|---|---|---|
+| Alone and undisturbed | 38 s | 62 s |
+| Through the faults | 231 s, 2 recoveries | 179 s, 2 recoveries |
+| `points` | equal | equal |
+
+The checker found no violation in 5,680 requests and 171 small jobs. Afterwards no job lacked a copy, and no worker had a file left. The third question is
+otherwise unanswered, since neither large job kept its operator. The machines cost 8.5 core-hours.
+
+Two delays are not explained by the faults alone:
+
+- After the destroyed machine, the cutoff job was queued for 68 s behind the budget job, although the operator had fitted two machines.
+- After the partition had healed, the budget job took 35 s to add two workers. The destruction fell into that time.
+
+## The testers' counts
+
+Model testers also worked on one machine. Their finds are the bugs from 1500 on.
+
+| Subject | Checked without a further find |
+|---|---|
+| Histories | 6 runs with 24,000 requests and 182 faults. Without a quorum, a request about an unconfirmed submission got 400 or 409 instead of 503 |
+| Surplus copies | 707 deletions under random faults, partly beside 0.8.0; none left too few intact copies |
+| Sweeps | 5,700 points through faults equalled `run` |
+| Index ceiling | 83 jobs near the sum of the ceilings all ended, 30 of them after the uniform map. Term budgets appear to ignore the ceiling |
+| Rolling upgrade from 0.8.0, before most fixes | 63 jobs equalled `run` |
+
+The first search of new families, on 0.8.0, had 382 misses in 163,029 values, and 12 false tolerances in 1,759. All but one job with a miss had an entangled
+initial state. The second search followed the first fixes, and found bugs 1680, 1682 and 1684. No search followed the fixes of the first two.
+
+| Second search; new, 0.8.0 | Jobs | With a miss | Trusted steps | Median bar / error |
+|---|---|---|---|---|
+| Graph states | 77 | 6, 24 | 979, 1,630 | 27, 12 |
+| Budgets in dimers, Slater states and products | 63 | 13, 13 | 626, 646 | 13, 11 |
+| Gradients of `prepare` | 27 | 0, 0 | 25, 25 | 256, 218 |
+| Ansatz, Floquet and plaquette circuits | 27 | 0, 0 | 96, 96 | 283, 260 |
