@@ -283,7 +283,8 @@ TEST(LayerRuleTest, ValuesInManyStatesAreACache) {
   EXPECT_EQ(run_states(kStateCount, true).first, result);
 }
 
-// Bug 1500.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// Bug 1500. An operator with enough removed terms takes minutes with a sanitizer.
 TEST(LayerRuleTest, RemovedTermsYieldToTheIndexCeiling) {
   const auto program = compile_for_layers(
       parse_model_job(R"({"type": "hubbard", "size": [1, 10], "interaction": 4, "time_step": 0.05, "steps": 75})",
@@ -299,6 +300,7 @@ TEST(LayerRuleTest, RemovedTermsYieldToTheIndexCeiling) {
     EXPECT_EQ(run_program(program, options), expected);
   }
 }
+#endif
 
 // A sanitized process has no resident limit.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
