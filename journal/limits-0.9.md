@@ -50,3 +50,9 @@ initial state. The second search followed the first fixes, and found bugs 1680, 
 | Budgets in dimers, Slater states and products | 63 | 13, 13 | 626, 646 | 13, 11 |
 | Gradients of `prepare` | 27 | 0, 0 | 25, 25 | 256, 218 |
 | Ansatz, Floquet and plaquette circuits | 27 | 0, 0 | 96, 96 | 283, 260 |
+
+## Changed timeouts
+
+The script of bug 38 failed once, beside another test run and with half of the processor time taken by the host. It waited 120 s for its first refusal. The two attempts
+of 0.8.0 took 76 s of that, and the new one under the uniform map was still advancing. The script checks the values after `resume`, and now waits 300 s. Nobody
+has reviewed that change.

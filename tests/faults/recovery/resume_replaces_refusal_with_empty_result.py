@@ -15,6 +15,7 @@ from recovery_cluster import build_ising_job
 from storage_cluster import IS_CONTROL, Cluster
 
 RESUME_COUNT = 3
+REFUSAL_TIMEOUT_SECONDS = 300  # For up to three attempts at the same step. The verdict does not depend on their time.
 MEMORY_LIMITS = ["80MiB", "76MiB", "84MiB", "72MiB"]  # Whether the restore fits varies between runs.
 
 
@@ -27,12 +28,12 @@ for memory in MEMORY_LIMITS:
     with Cluster(memory=memory, worker_count=4) as cluster:
         fields = {"resources": {"partition_capacity": 20000, "partitions": 4}} if IS_CONTROL else {}
         job_id = cluster.submit_job(build_ising_job(30, cutoff=1e-6, size=(4, 4), symmetry=False, **fields))
-        assert cluster.wait_for_job(job_id)["state"] == "refused"
+        assert cluster.wait_for_job(job_id, REFUSAL_TIMEOUT_SECONDS)["state"] == "refused"
         delivered_count = count_values(cluster, job_id)
         assert delivered_count > 0
         for _ in range(RESUME_COUNT):
             assert cluster.run_command("resume", job_id).returncode == 0
-            status = cluster.wait_for_job(job_id)
+            status = cluster.wait_for_job(job_id, REFUSAL_TIMEOUT_SECONDS)
             value_counts = {
                 " ".join(["result", *options]): count_values(cluster, job_id, *options)
                 for options in ([], ["--previous"], ["--partial"])
