@@ -56,3 +56,12 @@ initial state. The second search followed the first fixes, and found bugs 1680, 
 The script of bug 38 failed once, beside another test run and with half of the processor time taken by the host. It waited 120 s for its first refusal. The two attempts
 of 0.8.0 took 76 s of that, and the new one under the uniform map was still advancing. The script checks the values after `resume`, and now waits 300 s. Nobody
 has reviewed that change.
+
+## Tests under a host that took half of the processor time
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| `test_losers_of_an_election_revoke_their_leases`, twice | It needs fast reads, but traced etcd to make the campaigns overlap. Each traced system call then took so long that the leases became long ones, also with 0.8.0 | It pauses the coordinators instead, with the same assertions. It passed 9 of 9 runs, two with sanitizers, and fails without the revocation. Nobody has reviewed it |
+| `changed_hosts_destroy_etcd.py` | The last member voted just after its 25 s, beside two further test runs | Unchanged. It passed alone |
+| `test_long_results_survive_the_loss_of_the_leader_and_a_worker`, with both sanitizers | The same load: leaders lost their leases, and a starved worker was evicted | Unchanged. It passed alone with TSan, in 124 s |
+| `test_workers_refuse_a_large_job_within_their_memory` for a long tolerance job | The same load. The job was still advancing on two workers | Unchanged. Alone it took 33 s, and 177 s with 0.8.0 |

@@ -110,8 +110,11 @@ def test_losers_of_an_election_revoke_their_leases(start_cluster):
         term_count = len(cluster.read_events("leader_elected", "coordinator"))
         try:
             (entry,) = cluster.call_etcd("kv/range", {"key": LEADER_KEY})["kvs"]
-            cluster.call_etcd("lease/revoke", {"ID": entry["lease"]})
-            later_entries = cluster.call_etcd("kv/range", {"key": LEADER_KEY}).get("kvs", [])
+            # The coordinators' next polls all become due during the pause, so their campaigns overlap.
+            with cluster.pause_processes(*cluster.list_names("coordinator")):
+                cluster.call_etcd("lease/revoke", {"ID": entry["lease"]})
+                later_entries = cluster.call_etcd("kv/range", {"key": LEADER_KEY}).get("kvs", [])
+                time.sleep(0.5)
         except (OSError, KeyError):
             return False
         if any(later["create_revision"] == entry["create_revision"] for later in later_entries):
@@ -121,9 +124,7 @@ def test_losers_of_an_election_revoke_their_leases(start_cluster):
         return max(count_leases("granted")) > grant_count + 1 and count_leases("expired") == expiry_counts
 
     cluster = start_cluster(1)
-    # The delay makes the campaigns overlap.
-    with delay_syncs(cluster.list_live_pids(cluster.list_names("etcd")), "30ms"):
-        wait_until(has_election_without_expiry, "the losers' leases end without an expiry")
+    wait_until(has_election_without_expiry, "the losers' leases end without an expiry")
 
 
 def test_coordinator_of_an_earlier_release_loses_the_leader_key(start_cluster):

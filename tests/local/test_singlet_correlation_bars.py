@@ -14,6 +14,7 @@ def apply_pauli_pair(state, axis, first, second):
     return {"X": flipped, "Y": -signs * flipped, "Z": signs * state}[axis]
 
 
+@pytest.mark.large
 @pytest.mark.parametrize("max_term_count", [1e4, 4900])
 @pytest.mark.parametrize(
     ("has_singlets", "qubit_count", "anisotropy", "repeat", "correlation", "tolerance"),
