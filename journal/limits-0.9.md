@@ -65,3 +65,6 @@ has reviewed that change.
 | `changed_hosts_destroy_etcd.py` | The last member voted just after its 25 s, beside two further test runs | Unchanged. It passed alone |
 | `test_long_results_survive_the_loss_of_the_leader_and_a_worker`, with both sanitizers | The same load: leaders lost their leases, and a starved worker was evicted | Unchanged. It passed alone with TSan, in 124 s |
 | `test_workers_refuse_a_large_job_within_their_memory` for a long tolerance job | The same load. The job was still advancing on two workers | Unchanged. Alone it took 33 s, and 177 s with 0.8.0 |
+
+The slow scripts of bugs 1132 and 1140 also exceed their 170 s on an otherwise idle machine. Their jobs are then still running, without the restarts or the refusal
+of those bugs. With 600 s they had succeeded, in 323 and 229 s under load. Their limits are unchanged, so they fail.
